@@ -1,5 +1,5 @@
 #!/bin/bash
-# CI: skipped, it is slow
+# CI: required
 # Promise: an export has the newest build that the policy accepts, and deletes a yanked file (D18, D19; docs/debian.md#export-a-repository).
 # Trigger: a build is exported and then yanked. The mirrors are down, and the exporter's own source was copied before the yank.
 # The log is reachable, and reports the yank.

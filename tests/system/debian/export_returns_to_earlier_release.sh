@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: D18, V12: an export signs the newest accepted builds, and no older release replaces one that it has seen.
 # Trigger: the directory holds an export of release 2, which has a patch. The next export runs with a new client home, as in a
 #   CI container, from a source that was copied at release 1. The mirrors are down, and the log reports release 2.

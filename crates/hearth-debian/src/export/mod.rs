@@ -12,9 +12,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::Path;
 use std::sync::atomic::AtomicUsize;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
-use hearth_client::Client;
+use hearth_client::{Client, ClientError};
 use hearth_core::{ChannelName, NetworkId, PublicKey, SecretKey};
 use hearth_io::WithHint;
 use hearth_io::fs::{DirectoryLock, ignore_not_found, sync_file_system, write_durable};
@@ -140,6 +140,33 @@ fn select_builds(binaries: &[Binary]) -> HashMap<&str, (&Binary, &Build)> {
     builds
 }
 
+/// Fails if the log or the previous export shows that the evidence for `index` lacks a release or a yank.
+fn check_recency(index: &ChannelIndex, options: &ExportOptions<'_>) -> anyhow::Result<()> {
+    let head = &index.head;
+    let sequence = head.release.sequence;
+    if let Some(latest_sequence) = head.newer_sequence {
+        bail!(ClientError::OutdatedRelease {
+            sequence,
+            latest_sequence
+        });
+    }
+    let mut packages = index.binaries.iter().map(|binary| &binary.output.package);
+    if let Some(package) = packages.find(|package| head.unseen_yanks.contains_key(*package)) {
+        bail!(ClientError::UnseenYank(package.clone()));
+    }
+    let exported_sequence = suite::read_exported_sequence(options)?.unwrap_or(0);
+    (exported_sequence <= sequence)
+        .then_some(())
+        .with_context(|| {
+            format!(
+                "{} has release {exported_sequence}, but the newest that a source serves is {sequence}",
+                options.directory.display()
+            )
+        })
+        .with_hint("retry once a source is current")?;
+    Ok(())
+}
+
 /// Exports the newest build of each binary that the policy of `client` accepts. Returns the release too.
 pub async fn export_repository(
     client: &Client,
@@ -154,6 +181,7 @@ pub async fn export_repository(
     let history = Some(&mut state.history);
     let index =
         ChannelIndex::fetch_with_history(client, channel, None, &installed, history).await?;
+    check_recency(&index, options)?;
     let pool = Pool {
         client,
         fetcher: client.create_output_fetcher(&index.head.charter).await,
@@ -196,7 +224,7 @@ pub async fn export_repository(
     )?;
     statement::write_public_key(options)?;
     rebuilderd::write_status_list(options, &state.files, &index, &comparisons)?;
-    suite::write_suite(options, &index.head.release, &state.files)?;
+    suite::write_suite(options, &index.head, &state.files)?;
     let paths = HashSet::from_iter(state.files.values().map(|file| file.path.clone()));
     pool.remove_obsolete_files(&paths, &old_paths)?;
     let report = ExportReport {
