@@ -134,7 +134,7 @@ impl Client {
     }
 
     /// Returns the newest charter that this client has verified.
-    pub(crate) fn read_charter(&self) -> Result<Charter, ClientError> {
+    pub fn read_charter(&self) -> Result<Charter, ClientError> {
         Ok(self.read_state()?.get_charter(&self.create_log_client()))
     }
 

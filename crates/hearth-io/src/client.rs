@@ -212,6 +212,24 @@ impl HttpClient {
         self.0.pools.lock().discard_pool(&url.get_origin());
     }
 
+    /// Runs the [`crate::ProxyDetector`] of each of `urls` concurrently. One that keeps its results then
+    /// takes no time from a request's timeout.
+    pub fn detect_proxies(&self, urls: impl IntoIterator<Item = Url>) {
+        if self
+            .0
+            .options
+            .proxy_rules
+            .iter()
+            .any(|rule| rule.detect_proxy.is_some())
+        {
+            std::thread::scope(|scope| {
+                for url in urls {
+                    scope.spawn(move || self.0.proxies.select_proxies(&url));
+                }
+            });
+        }
+    }
+
     /// Sends `request` once, and waits for the head of its response.
     pub(crate) async fn execute(&self, mut request: Request) -> reqwest::Result<Response> {
         let authorization = request.headers().get(header::AUTHORIZATION);

@@ -3,7 +3,7 @@
 # Trigger: only the proxy in Acquire::http::Proxy reaches the client's source. It and the source need passwords from auth.conf.d, which
 # only root can read.
 # Expected: apt installs from the channel, and the hook reaches it too. With DIRECT for that host, the update fails.
-# An invalid proxy for HTTPS has no effect, and Proxy-Auto-Detect precedes the general proxy.
+# An invalid proxy for HTTPS has no effect, and a Proxy-Auto-Detect program that takes 8 s precedes the general proxy.
 # CONTROL=1 names the mirror itself as the source.
 # CI: required
 # shellcheck source=/dev/null disable=SC2154
@@ -62,7 +62,7 @@ if ! is_control; then
   # The method runs it as apt's sandbox user.
   install -m 755 /dev/stdin "$apt_root/detect" <<DETECT
 #!/bin/sh
-[ "\$1" != http://mirror.test/ ] || echo $proxy_url
+[ "\$1" != http://mirror.test/ ] || { sleep 8; echo $proxy_url; }
 DETECT
   apt-get update "${invalid_proxy[@]}" -o "Acquire::http::Proxy-Auto-Detect=$apt_root/detect" >update.log 2>&1 ||
     report_failure "the method ignored Proxy-Auto-Detect: $(cat update.log)"

@@ -12,6 +12,7 @@ use hearth_evidence::FetchError;
 use hearth_verify::Query;
 
 use super::history::HistoryFile;
+use super::http_options::detect_proxies;
 use super::privileges::{drop_privileges, open_client};
 use super::setup::{read_apt_configuration, read_apt_option};
 use super::worker::{hash_file, list_release_warnings};
@@ -104,6 +105,9 @@ pub async fn check_apt_files(
     let mut warnings = Vec::new();
     if !releases.is_empty() && !user.is_empty() {
         warnings.extend(drop_privileges(&client, &user)?);
+    }
+    if !releases.is_empty() {
+        detect_proxies(&client);
     }
     for (sequence, builds) in &releases {
         for builds in builds.chunks(MAX_QUERY_PACKAGE_COUNT) {

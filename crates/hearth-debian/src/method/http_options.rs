@@ -2,11 +2,15 @@
 //!
 //! apt-transport-http(1), apt-transport-https(1) and apt_auth.conf(5) define the options.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
-use hearth_io::{ClientOptions, LOOPBACK_HOSTS, Netrc, ProxyDetector, ProxyRule, build_client};
+use hearth_client::Client;
+use hearth_io::{
+    ClientOptions, LOOPBACK_HOSTS, Netrc, ProxyDetector, ProxyRule, SourceLocation, build_client,
+};
 use reqwest::Url;
 
 use super::message::Message;
@@ -105,16 +109,45 @@ fn list_proxy_rules(configuration: &Message, netrc: &Netrc, no_proxy: &str) -> V
 }
 
 /// `program` prints a proxy or `DIRECT` for the URL in its argument. If it prints neither, the
-/// general settings apply.
+/// general settings apply. It runs once for each origin.
 fn create_detector(program: String, netrc: Netrc) -> Arc<ProxyDetector> {
-    Arc::new(move |url| {
-        let origin = format!("{}/", url.origin().ascii_serialization());
+    let run_detection = move |origin: &str| {
         let output = run_program(Command::new(&program).arg(origin))
             .inspect_err(|error| tracing::error!("cannot detect a proxy: {error:#}"))
             .ok()?;
         let line = output.lines().next()?.trim();
         (line == "DIRECT" || line.contains("://")).then(|| parse_proxy(line, &netrc))
+    };
+    let results = Mutex::new(HashMap::<_, Arc<OnceLock<_>>>::new());
+    Arc::new(move |url| {
+        let origin = format!("{}/", url.origin().ascii_serialization());
+        let result = results
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .entry(origin.clone())
+            .or_default()
+            .clone();
+        result.get_or_init(|| run_detection(&origin)).clone()
     })
+}
+
+/// Detects the proxies of the sources and the replicas that `client` knows, before any timeout starts.
+/// Call it as the user that may run the program.
+pub(super) fn detect_proxies(client: &Client) {
+    // The first request reports an unreadable state.
+    let (Ok(sources), Ok(charter)) = (client.list_evidence_sources(), client.read_charter()) else {
+        return;
+    };
+    let source_urls = sources.iter().filter_map(|source| match source {
+        SourceLocation::Http(url) => Some(url.to_public_string()),
+        _ => None,
+    });
+    let mut replicas = charter.replicas;
+    replicas.retain(|_| client.get_settings().use_mirrors);
+    let urls = source_urls.chain(replicas.into_iter().map(|replica| replica.url));
+    client
+        .get_http()
+        .detect_proxies(urls.filter_map(|url| url.parse().ok()));
 }
 
 /// Returns the proxy's URL with its credentials, or `None` for a direct connection. apt takes each

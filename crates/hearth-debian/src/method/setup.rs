@@ -62,6 +62,8 @@ pub fn set_up_apt(home: &Path, channel: &ChannelName, program: &Path) -> anyhow:
         &source_path,
         format!("deb [trusted=yes check-date=no] hearth:{home_text} {channel}/\n").as_bytes(),
     )?;
+    // `apt modernize-sources` may have converted the source of an earlier setup.
+    ignore_not_found(fs_err::remove_file(source_path.with_extension("sources")))?;
     Ok(source_path)
 }
 

@@ -20,6 +20,7 @@ use hearth_verify::{Query, VerifiedGraph};
 
 use super::Uri;
 use super::history::{HistoryFile, compute_release_date, read_previous_release};
+use super::http_options::detect_proxies;
 use super::message::Message;
 use super::packages_file::PackagesGenerator;
 use super::privileges::{drop_privileges, open_client};
@@ -73,6 +74,7 @@ pub async fn serve_apt_worker(
         if let Some(user) = configuration.find_sandbox_user() {
             worker.warnings.extend(drop_privileges(&client, user)?);
         }
+        detect_proxies(&client);
         Ok(client)
     });
     // A change of user clears this setting.

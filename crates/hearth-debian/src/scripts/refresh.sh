@@ -5,5 +5,8 @@ eval "$(apt-config shell lists Dir::State::lists/d sources Dir::Etc::sourceparts
 state=$(find "$lists" -maxdepth 1 -name '*_dists_*' \( -name '*Release' -exec cksum {} + -o -exec stat -c '%n %i %w' {} + \) | sort)
 [ "$state" != "$(cat "$0.state" 2>/dev/null)" ] || exit 0
 printf '%s\n' "$state" >"$0.state" || exit
+# `apt modernize-sources` replaces the first file with the second.
+source="$sources"00-hearth.list
+[ -f "$source" ] || source="$sources"00-hearth.sources
 apt-get update -qq -c "$0.conf" -o Debug::NoLocking=1 -o APT::Get::List-Cleanup=0 -o Dir::Cache::pkgcache= -o Dir::Cache::srcpkgcache= \
-  -o Dir::Etc::sourceparts=/dev/null -o Dir::Etc::sourcelist="$sources"00-hearth.list 2>&1 | grep "^W: .* archive's " >&2
+  -o Dir::Etc::sourceparts=/dev/null -o Dir::Etc::sourcelist="$source" 2>&1 | grep "^W: .* archive's " >&2
