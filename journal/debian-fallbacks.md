@@ -35,3 +35,22 @@ Two cases still stalled `follow`, and with it every security update. Both were f
 |---|---|---|
 | The longer names of the copies took a recipe to 68,368 bytes | the size estimate reserves 20 bytes for each input without a digest | grouping the inputs while they are copied: it is a second formatter of layers |
 | The channel's copy of a source named a binary that its input had dropped | the copy loses that input. dpkg checks the root's dependencies and `Build-Depends`, so the build either does not need it or fails | dropping the source, which needs the publisher's consent; copying the old input, whose file the directory no longer has |
+
+## Results that arrive late
+
+The fallbacks depended on when `follow` polled, and it saw only failures. The options were compared by argument, and only those in bold were built.
+
+| Question | Option | Problem |
+|---|---|---|
+| Was the replaced patch accepted? | poll the results before each import | the latest release may lack the last import, so the result may be that of another patch |
+| | remember which release has the directory | a restart or a manual `publish` loses that |
+| | **compare the accepted package's version** | it downloads the release's recipes |
+| Which packages do not reproduce? | a mirror's ranking of disputes | it is unsigned, and truncated |
+| | the log's status of each package | one query for each, and it names no output |
+| | **verified graphs of the linked packages, 256 at a time** | without a mirror the last result stays in force |
+| Who gets the fallback for one? | every dependent, as for a failure | a dependent that links it dynamically reproduces, and would lose its patch |
+| | **the dependents that do not reproduce, until the input does** | it takes a further poll, and a dependent with a cause of its own gets the fallback too |
+| What does a yank do? | count the package as failed | its stage 1 and its previous build have other names, and would supply the same patch |
+| | **exclude every build with that patch** | the yank of a single file excludes nothing |
+
+`follow_converges_to_clean_import.sh` applies a seeded sequence of updates, patches, failures and restarts, and compares apt's result with that of one clean import.

@@ -31,6 +31,12 @@ pub struct ImportReport {
     pub unresolved: BTreeMap<String, String>,
     /// Why each source that keeps the recipe of an earlier import cannot be updated.
     pub outdated: BTreeMap<String, String>,
+    /// Each patch and override that a source among `outdated` lacks. Only `follow` tolerates one.
+    #[serde(skip)]
+    pub unapplied_changes: Vec<String>,
+    /// Under `follow`, the packages that supply an input to another, or take one.
+    #[serde(skip)]
+    pub linked_names: BTreeSet<String>,
     /// The packages whose dependents are built with a fallback.
     pub failed_names: BTreeSet<String>,
 }

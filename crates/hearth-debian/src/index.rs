@@ -398,6 +398,7 @@ pub(crate) struct SuiteIndex<'a> {
 pub(crate) struct Index {
     pub binaries: Vec<Binary>,
     pub sources: Vec<Source>,
+    pub suite_names: Vec<String>,
     /// The binaries that have or provide each name, in order of preference, with that version.
     providers: HashMap<String, Vec<(usize, Option<Version>)>>,
 }
@@ -410,6 +411,7 @@ impl Index {
     ) -> anyhow::Result<Self> {
         let mut binaries = Vec::new();
         let mut sources = Vec::new();
+        let suite_names = suites.iter().map(|suite| suite.name.to_owned()).collect();
         for suite in suites {
             binaries.extend(parse_stanzas(&suite.binaries, |stanza| {
                 Binary::from_stanza(stanza, &suite, requested_suites)
@@ -465,6 +467,7 @@ impl Index {
             });
         }
         Ok(Self {
+            suite_names,
             binaries,
             sources,
             providers,

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::archive::compute_sha256;
 use crate::buildinfo::BuildInfo;
 use crate::index::{Alternatives, parse_relations};
+use crate::recipe::compute_short_digest;
 
 const FILE_NAME: &str = "overrides.toml";
 
@@ -86,11 +87,26 @@ impl SourceOverrides {
         Ok(())
     }
 
-    /// Returns a text that differs exactly if a setting of the source's own build does.
-    pub(crate) fn format_fields(&self) -> String {
+    fn to_build_fields(&self) -> serde_json::Value {
         let mut fields = serde_json::to_value(self).expect("every key is a string");
         fields["check"].take();
-        fields.to_string()
+        fields
+    }
+
+    /// Returns a text that differs exactly if a setting of the source's own build does.
+    pub(crate) fn format_fields(&self) -> String {
+        self.to_build_fields().to_string()
+    }
+
+    /// Returns a digest of the settings that only a new recipe can apply, unless all are the defaults.
+    fn compute_recipe_digest(&self) -> Option<String> {
+        let format_fields = |overrides: &Self| {
+            let mut fields = overrides.to_build_fields();
+            fields["use_archive"].take();
+            fields.to_string()
+        };
+        let text = format_fields(self);
+        (text != format_fields(&Self::default())).then(|| compute_short_digest(&text))
     }
 
     /// Returns the build options of the test suite's package, if the source needs one.
@@ -159,6 +175,14 @@ impl Overrides {
                 format!("{FILE_NAME} has tables for sources that are not imported: {names}")
             })
             .with_hint("name each table after a source package, and import that source")
+    }
+
+    /// Returns a digest for each source with a setting that only a new recipe can apply.
+    pub(crate) fn compute_recipe_digests(&self) -> BTreeMap<String, String> {
+        let sources = self.sources.iter();
+        sources
+            .filter_map(|(name, source)| Some((name.clone(), source.compute_recipe_digest()?)))
+            .collect()
     }
 
     /// Returns `None` if no source has a table. Comments and layout do not change the digest.

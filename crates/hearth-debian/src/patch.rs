@@ -10,10 +10,20 @@ use hearth_io::fs::ignore_not_found;
 
 use crate::archive::compute_sha256;
 use crate::recipe::find_value;
+use crate::recipe_directory::REQUESTED_PATCH_KEY;
 use crate::version::is_later_upstream;
 
 /// Separates the archive's version from the patch's digest in a recipe's version.
 pub(crate) const PATCH_MARKER: &str = "+patch";
+
+/// The lines of `git diff` that change a file without a hunk.
+const GIT_HEADERS: [&str; 5] = [
+    "new mode ",
+    "new file mode ",
+    "deleted file mode ",
+    "rename to ",
+    "copy to ",
+];
 
 pub(crate) struct Patch {
     /// Ends the recipe's version, so that the yank of one patch does not cover another.
@@ -28,7 +38,8 @@ impl Patch {
         let text = String::from_utf8_lossy(bytes);
         let mut lines = text.lines().peekable();
         let mut path = None;
-        let mut hunk_count = 0;
+        let mut has_change = false;
+        let mut is_from_git = false;
         // The top directories of the compared trees, and the lines that `patch` would ignore.
         let mut roots = BTreeSet::new();
         let mut comments = Vec::new();
@@ -66,9 +77,12 @@ impl Patch {
                 }) {
                     packaging_lines.extend(new_lines);
                 }
-                hunk_count += 1;
+                has_change = true;
             } else if line.starts_with("diff -") {
-                is_from_diff = !line.starts_with("diff --git ");
+                is_from_git = line.starts_with("diff --git ");
+                is_from_diff = !is_from_git;
+            } else if is_from_git && GIT_HEADERS.iter().any(|header| line.starts_with(header)) {
+                has_change = true;
             } else if header.is_none() && !line.starts_with(['\\', '#']) && !line.trim().is_empty()
             {
                 // In any language, diff's message on a difference that it cannot express has a path.
@@ -94,7 +108,7 @@ impl Patch {
         {
             return Err(create_omission_error(line));
         }
-        ensure!(hunk_count > 0, "it has no hunk of a unified diff");
+        ensure!(has_change, "it has no hunk of a unified diff");
         if let Some(version) = new_version.filter(|_| new_version != old_version) {
             check_changelog_entry(version, old_version, &packaging_lines)?;
         }
@@ -253,6 +267,7 @@ pub(crate) fn check_patches(import_directory: &Path) -> anyhow::Result<()> {
         let recipe = fs_err::read_to_string(get_recipe_path(&source))?;
         // An unavailable source has no recipe.
         find_value(&recipe, "version")
+            .or_else(|| find_value(&recipe, REQUESTED_PATCH_KEY))
             .is_none_or(|version| version.ends_with(&patch.version_suffix))
             .then_some(())
             .with_context(|| format!("patches/{source}.patch has changed since the last import"))

@@ -405,3 +405,24 @@ fn versionless_patch_applies_whatever_the_changelog_has() {
         );
     }
 }
+
+#[test]
+fn binary_must_have_the_archives_version() {
+    for (version, is_valid) in [
+        ("1:1-1", true),
+        ("1:1-1+b2", true),
+        ("1:1-1+local1", false),
+        ("2:1-1", false),
+    ] {
+        let workspace = Workspace::new("1.0\n", "original\n");
+        let control = format!("Package: tool\nVersion: {version}\nArchitecture: amd64\n");
+        workspace.write_file("tree/DEBIAN/control", &control);
+        let script = "chmod -R 755 tree; dpkg-deb --build tree tool_1_amd64.deb; cd demo
+            printf 'unbuilt 1-1\\ntool 1:1-1\\n' | check_binary_versions";
+        if is_valid {
+            workspace.expect_success(script);
+        } else {
+            workspace.expect_error(script, "the patch gives tool the version");
+        }
+    }
+}

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use crate::ARCHITECTURE;
 use crate::fallback::{BuildResults, Fallbacks};
 use crate::index::{Index, Source};
-use crate::link::{SourceLayers, link_sources};
+use crate::link::{Origin, SourceLayers, link_sources};
 use crate::overrides::{Overrides, SourceOverrides};
 use crate::patch::{Patch, read_patches};
 use crate::rebuild::RebuildPolicy;
@@ -60,7 +60,6 @@ pub(crate) struct Plan {
     pub refreshed_sources: BTreeSet<usize>,
     pub released_versions: Option<HashMap<String, String>>,
     pub build_results: Option<BuildResults>,
-    pub is_repeated: bool,
     pub fallbacks: Fallbacks,
     pub patches: BTreeMap<String, Patch>,
     pub overrides: Overrides,
@@ -161,7 +160,7 @@ impl Plan {
             (source, imported_suffix, &patch.version_suffix)
         });
         fallbacks.apply_results(selection.build_results.as_ref(), patch_suffixes);
-        fallbacks.replace_failed_inputs(index, &base, &mut layers);
+        fallbacks.replace_failed_inputs(index, &base, &mut layers, &patches);
         let is_omitted = |name: &&String| {
             unresolved.contains_key(*name) && !overrides.get_source(name).use_archive
         };
@@ -176,7 +175,6 @@ impl Plan {
         }
         Ok(Self {
             layers,
-            is_repeated: selection.is_repeated,
             fallbacks,
             policy,
             essential,
@@ -188,6 +186,21 @@ impl Plan {
             overrides,
             unresolved,
         })
+    }
+
+    /// Returns the value of [`crate::ImportReport::linked_names`].
+    pub(crate) fn list_linked_names(&self, index: &Index) -> BTreeSet<String> {
+        let mut origins = BTreeSet::new();
+        for (source, layers) in &self.layers {
+            let inputs = layers.list_inputs().map(|(_, origin)| origin);
+            let mut inputs = inputs
+                .filter(|origin| *origin != Origin::Archive)
+                .peekable();
+            origins.extend(inputs.peek().map(|_| Origin::Final(*source)));
+            origins.extend(inputs);
+        }
+        let get_name = |origin: Origin| origin.format_package_name(index);
+        origins.into_iter().filter_map(get_name).collect()
     }
 
     /// Returns the packages that block others in the channel's latest release.

@@ -1,5 +1,6 @@
 //! The text of the recipe files of sources and of pinned binaries.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_core::{Job, Package};
@@ -14,6 +15,7 @@ use crate::recipe_size::{can_list_inputs, group_inputs};
 use crate::resolve::Resolver;
 use crate::template::{PATCH_SCRIPT, format_install_command, format_template};
 use crate::test_suite::remove_test_suite;
+use crate::version::{strip_epoch, strip_recipe_suffixes};
 use crate::version_order::Version;
 
 /// Debian's names have no `_`, so generated names cannot collide with a source's.
@@ -27,6 +29,8 @@ pub(crate) const PREVIOUS_PATCH_SUFFIX: &str = "_previous";
 pub(crate) const FROZEN_SUFFIX: &str = "_frozen";
 pub(crate) const PACKAGE_HEADER: &str = "[[package]]\n";
 const PATCH_PATH_KEY: &str = "sources.versionless_patch.path";
+/// The source with the versions that a patched build must give its binaries.
+pub(crate) const VERSIONS_KEY: &str = "sources.versions";
 /// The number of omitted inputs that a description names.
 const MAX_OMITTED_NAME_COUNT: usize = 8;
 pub(crate) const INPUT_GROUP_INFIX: &str = "_inputs";
@@ -133,6 +137,38 @@ fn format_available_packages(index: &Index) -> String {
         .collect()
 }
 
+/// Returns a line `NAME VERSION` for each binary that has the version of `source`, with any epoch.
+/// Another version may depend on the root.
+fn format_binary_versions(index: &Index, source: &Source) -> String {
+    let source_version = source.version.to_string();
+    let format_line = |binary: &usize| {
+        let Binary { name, version, .. } = &index.binaries[*binary];
+        let version = version.to_string();
+        let version = strip_recipe_suffixes(&version);
+        (strip_epoch(version) == strip_epoch(&source_version))
+            .then(|| format!("{name} {version}\n"))
+    };
+    source.binaries.iter().filter_map(format_line).collect()
+}
+
+/// Gives each download in the file `text` of `source` a URL that `index` has for it, if there is one.
+pub(crate) fn update_urls(text: &str, index: &Index, source: &Source) -> String {
+    let binary_files = source
+        .binaries
+        .iter()
+        .map(|binary| &index.binaries[*binary].file);
+    let files = source.files.iter().chain(binary_files);
+    let update_line = |line: &str| {
+        let (key, download) = line.split_once(" = { url = ")?;
+        let sha256 = download.rsplit('"').nth(1)?;
+        let file = files.clone().find(|file| file.sha256 == sha256)?;
+        Some(format!("{key} = {}\n", format_download(file)))
+    };
+    text.split_inclusive('\n')
+        .map(|line| update_line(line).map_or(Cow::Borrowed(line), Cow::Owned))
+        .collect()
+}
+
 pub(crate) struct Formatter<'a> {
     pub resolver: &'a Resolver<'a>,
     pub plan: &'a Plan,
@@ -172,6 +208,14 @@ impl<'a> Formatter<'a> {
             let name = format_patch_copy_name(&patch.version_suffix);
             (name, patch.bytes.clone())
         });
+        let index = resolver.index;
+        let patched_sources = plan
+            .patches
+            .keys()
+            .filter_map(|name| index.find_source(name));
+        let version_texts =
+            patched_sources.map(|source| format_binary_versions(index, &index.sources[source]));
+        let texts = texts.into_iter().chain(version_texts);
         let data_files = texts.map(|text| (compute_data_file_name(&text), text.into_bytes()));
         Self {
             resolver,
@@ -345,6 +389,8 @@ impl<'a> Formatter<'a> {
         }
         if let Some(suffix) = patch_suffix {
             text += &format_patch_sources(&source.name, suffix);
+            let name = compute_data_file_name(&format_binary_versions(self.resolver.index, source));
+            text += &format_local_path(VERSIONS_KEY, &format!("../sources/{name}"));
             if name_suffix == PREVIOUS_PATCH_SUFFIX {
                 text = use_patch_copy(&text);
             }

@@ -191,11 +191,17 @@ impl Fixture {
     /// Imports as `follow` does, and checks that the result is a valid collection.
     fn follow_archive(&self, failed_names: &[&str], accepted_names: &[&str]) -> ImportReport {
         let convert_names = |names: &[&str]| names.iter().map(ToString::to_string).collect();
+        self.follow_results(BuildResults {
+            failed_names: convert_names(failed_names),
+            accepted_names: convert_names(accepted_names),
+            reproducible_names: convert_names(accepted_names),
+            ..BuildResults::default()
+        })
+    }
+
+    fn follow_results(&self, results: BuildResults) -> ImportReport {
         let selection = Selection {
-            build_results: Some(BuildResults {
-                failed_names: convert_names(failed_names),
-                accepted_names: convert_names(accepted_names),
-            }),
+            build_results: Some(results),
             ..Selection::default()
         };
         let report = self.import_selection(&selection).unwrap();
@@ -485,6 +491,27 @@ fn annotations_of_debdiff_are_no_omission() {
     for annotation in ["only in patch2:\nunchanged:", "reverted:", "Index: x\n===="] {
         let text = format!("diff -u a/x b/x\n{hunks}{annotation}\n{hunks}");
         crate::patch::Patch::parse(text.as_bytes()).unwrap();
+    }
+}
+
+#[test]
+fn git_diff_needs_no_hunk() {
+    for (headers, is_valid) in [
+        ("old mode 100644\nnew mode 100755", true),
+        ("new file mode 100644\nindex 0000000..e69de29", true),
+        ("similarity index 100%\nrename from x\nrename to y", true),
+        ("index 0000000..e69de29", false),
+        (
+            "new file mode 100644\nBinary files /dev/null and b/y differ",
+            false,
+        ),
+    ] {
+        let text = format!("diff --git a/x b/y\n{headers}\n");
+        assert_eq!(
+            crate::patch::Patch::parse(text.as_bytes()).is_ok(),
+            is_valid,
+            "{headers}"
+        );
     }
 }
 

@@ -71,13 +71,16 @@ pub(crate) fn is_alias_of(alias: &str, version: &str) -> bool {
 
 /// Returns the source's version in that of an imported recipe, `VERSION[+bN][+patch.DIGEST]`.
 pub(crate) fn strip_recipe_suffixes(version: &str) -> &str {
-    let version = version
-        .rsplit_once(PATCH_MARKER)
-        .map_or(version, |(base, _)| base);
+    let (version, _) = split_patch_suffix(version);
     version
         .rsplit_once("+b")
         .filter(|(_, number)| number.parse::<u32>().is_ok())
         .map_or(version, |(base, _)| base)
+}
+
+/// Splits a recipe's version before the suffix of its patch, which is empty if it has none.
+pub(crate) fn split_patch_suffix(version: &str) -> (&str, &str) {
+    version.split_at(version.rfind(PATCH_MARKER).unwrap_or(version.len()))
 }
 
 pub(crate) fn strip_revisions(version: &str) -> &str {

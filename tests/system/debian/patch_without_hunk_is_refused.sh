@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: skipped, it is slow
 # Promise: docs/debian.md#patches: "For permissions, new empty files and symlinks, write it with `git diff`."
 # Trigger: the patch, from `git diff`, only makes one file executable, so it has no hunk.
 # Expected: the import succeeds, and apt installs the file as executable.

@@ -10,8 +10,8 @@ use anyhow::Context;
 use super::{CurrentFile, RecipeDirectory, TEMPLATE_FILE, get_package_name, get_private_file_name};
 use crate::recipe::{
     FROZEN_SUFFIX, INPUT_GROUP_INFIX, PACKAGE_HEADER, PINNED_SUFFIX, PREVIOUS_PATCH_SUFFIX,
-    STAGE1_BOOTSTRAP_NAME, TEMPLATE_NAME, compute_short_digest, find_patch_suffix, find_value,
-    format_patch_sources, get_source_name, quote_text, split_reference, use_patch_copy,
+    STAGE1_BOOTSTRAP_NAME, TEMPLATE_NAME, VERSIONS_KEY, compute_short_digest, find_patch_suffix,
+    find_value, format_patch_sources, get_source_name, quote_text, split_reference, use_patch_copy,
 };
 use crate::test_suite::remove_test_suite;
 
@@ -36,6 +36,8 @@ pub(super) fn replace_patch(text: &str, source: &str, new_suffix: Option<&str>) 
             let version = version.trim_end_matches(old_suffix.unwrap_or_default());
             let version = [version, new_suffix.unwrap_or_default()].concat();
             new_text += &format!("version = {}\n", quote_text(version));
+        } else if new_suffix.is_none() && line.starts_with(VERSIONS_KEY) {
+            continue;
         } else if !old_lines
             .iter()
             .flat_map(|lines| lines.lines())

@@ -8,7 +8,8 @@ use rayon::prelude::*;
 
 use super::retained::{Freezer, replace_patch};
 use super::{
-    CurrentFile, PRIORITY_KEY, REBUILD_KEY, RecipeDirectory, SUITE_KEY, format_comment,
+    APPLIED_OVERRIDES_KEY, CurrentFile, OVERRIDES_KEY, PRIORITY_KEY, REBUILD_KEY,
+    RELEASED_VERSION_KEY, REQUESTED_PATCH_KEY, RecipeDirectory, SUITE_KEY, format_comment,
     get_package_name, get_private_file_name, get_source_file_name,
 };
 use crate::index::Source;
@@ -20,7 +21,7 @@ use crate::recipe::{
     find_value, get_source_name, list_references, parse_archive_version,
 };
 use crate::test_suite::{format_test_suite, remove_test_suite};
-use crate::version::strip_recipe_suffixes;
+use crate::version::{split_patch_suffix, strip_recipe_suffixes};
 
 const UNAVAILABLE_TEXT: &str =
     "# Neither the archive nor the channel has the files of this source's last import.\n";
@@ -35,6 +36,10 @@ pub(crate) struct SourceFiles {
     pub(super) inputs: Vec<CurrentFile>,
     /// The sources among `retained` whose file has no recipe.
     pub(super) unavailable_sources: BTreeSet<String>,
+    /// The digest of the overrides with which each recipe was written.
+    pub(super) applied_overrides: BTreeMap<String, String>,
+    /// See [`crate::ImportReport::unapplied_changes`].
+    pub(super) unapplied_changes: Vec<String>,
 }
 
 impl RecipeDirectory {
@@ -46,16 +51,20 @@ impl RecipeDirectory {
         let mut retained_files = self.read_retained_sources(formatter)?;
         for (source, file) in &retained_files {
             if !is_publishable(&file.text, formatter, &lost_names) {
-                let suite = self.existing_files[&file.name].requested_suite.as_ref();
-                let comments = format_comment(SUITE_KEY, suite);
-                let format_text = |_| UNAVAILABLE_TEXT.to_owned();
-                let file = self.format_file(file.name.clone(), &comments, format_text)?;
-                files.retained.push(file);
-                files.unavailable_sources.insert((*source).to_owned());
+                self.add_unavailable_source(&mut files, source, file, plan)?;
             }
+        }
+        self.compare_overrides(&mut files, retained_files.keys().copied(), plan);
+        // A failure would keep the archive's updates of all other sources from the channel.
+        if plan.build_results.is_none() && !files.unapplied_changes.is_empty() {
+            return Err(anyhow!(files.unapplied_changes.join("\n"))).with_hint(
+                "undo that change until the archive has the source again, or delete \
+                 debian/packages/SOURCE.toml to drop the source",
+            );
         }
         retained_files.retain(|source, _| !files.unavailable_sources.contains(*source));
         let mut usable_sources = HashSet::from_iter(retained_files.keys().copied());
+        usable_sources.retain(|source| !plan.overrides.get_source(source).use_archive);
         for name in plan.list_new_failures() {
             usable_sources.remove(get_source_name(name));
         }
@@ -82,10 +91,80 @@ impl RecipeDirectory {
             });
         }
         files.inputs.append(&mut freezer.files);
-        for file in files.planned.iter_mut().chain(&mut files.retained) {
-            self.update_test_suite(file, plan)?;
-        }
+        let source_files = files.planned.par_iter_mut().chain(&mut files.retained);
+        source_files.try_for_each(|file| {
+            file.update_urls(formatter);
+            self.update_test_suite(file, plan)
+        })?;
         Ok(files)
+    }
+
+    /// Replaces `file` with one that has no recipe. That records the version of the channel's package,
+    /// so that no later import goes below it.
+    fn add_unavailable_source(
+        &self,
+        files: &mut SourceFiles,
+        source: &str,
+        file: &CurrentFile,
+        plan: &Plan,
+    ) -> anyhow::Result<()> {
+        let released_version = match &plan.released_versions {
+            Some(versions) => versions.get(source).map(String::as_str),
+            None => find_value(&file.text, RELEASED_VERSION_KEY),
+        };
+        let patch_suffix = plan
+            .patches
+            .get(source)
+            .map_or("", |patch| &patch.version_suffix);
+        if let Some(version) = released_version
+            && split_patch_suffix(version).1 != patch_suffix
+        {
+            files.unapplied_changes.push(format!(
+                "cannot apply the change of patches/{source}.patch: {source} has no recipe, and the channel keeps version {version}"
+            ));
+        }
+        let existing = &self.existing_files[&file.name];
+        let comments = format_comment(SUITE_KEY, existing.requested_suite.as_ref())
+            + &format_comment(PRIORITY_KEY, existing.priority.format_number())
+            + &format_comment(RELEASED_VERSION_KEY, released_version)
+            + &format_comment(REQUESTED_PATCH_KEY, Some(patch_suffix));
+        let format_text = |_| UNAVAILABLE_TEXT.to_owned();
+        files
+            .retained
+            .push(self.format_file(file.name.clone(), &comments, format_text)?);
+        files.unavailable_sources.insert(source.to_owned());
+        Ok(())
+    }
+
+    /// Sets `files.applied_overrides`, and lists each of `retained_sources` whose overrides have changed.
+    fn compare_overrides<'a>(
+        &self,
+        files: &mut SourceFiles,
+        retained_sources: impl Iterator<Item = &'a str>,
+        plan: &Plan,
+    ) {
+        files.applied_overrides = plan.overrides.compute_recipe_digests();
+        let is_unchanged = plan.overrides.compute_digest().as_deref()
+            == find_value(&self.main_text, OVERRIDES_KEY);
+        let old_text = match find_value(&self.main_text, APPLIED_OVERRIDES_KEY) {
+            // An earlier importer has recorded only the digest of the whole file.
+            None if is_unchanged => return,
+            text => text.unwrap_or_default(),
+        };
+        let old_digests =
+            BTreeMap::from_iter(old_text.split(' ').filter_map(|word| word.split_once('=')));
+        for source in retained_sources {
+            let old_digest = old_digests.get(source).map(ToString::to_string);
+            if files.applied_overrides.remove(source) != old_digest {
+                files.unapplied_changes.push(format!(
+                    "cannot apply the change of [{source}] in overrides.toml: {}",
+                    plan.unresolved[source]
+                ));
+            }
+            files
+                .applied_overrides
+                .extend(old_digest.map(|digest| (source.to_owned(), digest)));
+        }
     }
 
     /// Adds, replaces or removes the package that runs the test suite of the build in `file`.

@@ -202,8 +202,22 @@ END
   grep -qsxF "$1" "$HOME"/traced/bin/results
 }
 
-# Fails if the build has not applied a patch in debian/patches, or has produced a binary that is no output because the patch adds it.
+# Fails if a binary among the lines `NAME VERSION` on stdin has another version, apart from the number of a binary-only rebuild.
+check_binary_versions() {
+  while read -r name expected_version; do
+    for file in ../"$name"_*.deb; do
+      [ -f "$file" ] || continue
+      built_version=$(dpkg-deb --field "$file" Version)
+      [ "$(echo "$built_version" | sed 's/+b[0-9][0-9]*$//')" = "$expected_version" ] ||
+        report_error "the patch gives $name the version $built_version instead of $expected_version, which could hide the archive's next update; remove that change"
+    done
+  done
+}
+
+# Fails if the build has not applied a patch in debian/patches, has changed a version, or has produced a binary that is no output
+# because the patch adds it.
 check_patched_build() {
+  if [ -f /src/versions ]; then check_binary_versions </src/versions; fi
   while read -r name; do
     grep -qsxF "$name" .pc/applied-patches || is_patch_applied "debian/patches/$name" || is_patch_traced "$name" ||
       report_error "the build did not apply debian/patches/$name; list it in the series, or change the source's files directly"

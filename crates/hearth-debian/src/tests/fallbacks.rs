@@ -1,11 +1,13 @@
 //! The inputs of the dependents of a failed build.
 
+use hearth_core::Advisory;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::rebuild_policies::{create_fixture, upload_source};
 use super::*;
 use crate::RebuildPolicy;
+use crate::patch::Patch;
 
 #[test]
 fn dependents_use_the_archive_until_the_failed_source_is_accepted() {
@@ -141,4 +143,102 @@ fn one_percent_of_failures_block_no_other_source() {
         fixture.follow_archive(&build_sources().1, &[]);
     }
     assert_eq!(build_sources().0, SOURCE_COUNT - broken_names.len());
+}
+
+/// Returns a fixture in which `library` has the accepted patch `first`, and the pending one `second`.
+fn create_patched_fixture() -> Fixture {
+    let fixture = create_fixture(RebuildPolicy::Changed);
+    for word in ["first", "second"] {
+        change_patch(&fixture, word);
+        fixture.follow_archive(&[], &[]);
+    }
+    fixture
+}
+
+/// Returns the version of `library` with the new patch.
+fn change_patch(fixture: &Fixture, word: &str) -> String {
+    let text = format!("--- a/marker\n+++ b/marker\n@@ -0,0 +1 @@\n+{word}\n");
+    fixture.write_file("patches/library.patch", &text);
+    ["1", &Patch::parse(text.as_bytes()).unwrap().version_suffix].concat()
+}
+
+#[test]
+fn previous_patch_is_the_one_that_the_release_has_accepted() {
+    for accepted_word in ["first", "second"] {
+        let fixture = create_patched_fixture();
+        let version = change_patch(&fixture, accepted_word);
+        change_patch(&fixture, "third");
+        fixture.follow_results(BuildResults {
+            reproducible_versions: [("library".to_owned(), version.clone())].into(),
+            ..BuildResults::default()
+        });
+        fixture.follow_archive(&["library"], &[]);
+        let package = fixture.find_package("library_previous").unwrap();
+        assert_eq!(package["version"], version.into());
+    }
+}
+
+#[test]
+fn restored_patch_takes_the_result_of_its_private_build() {
+    for (failed_names, is_usable) in [
+        (&["library"][..], true),
+        (&["library", "library_previous"], false),
+    ] {
+        let fixture = create_patched_fixture();
+        fixture.follow_archive(failed_names, &[]);
+        change_patch(&fixture, "first");
+        fixture.follow_archive(&[], &[]);
+        assert_eq!(fixture.list_layers("app") == ["library:library"], is_usable);
+    }
+}
+
+#[test]
+fn yanked_patch_supplies_no_root() {
+    let fixture = create_patched_fixture();
+    let yanks = ["first", "second"].map(|word| Advisory {
+        channel: "staging".parse().unwrap(),
+        package: "library".parse().unwrap(),
+        version: change_patch(&fixture, word),
+        is_yanked: true,
+        issued_at_ms: 0,
+        message: String::new(),
+    });
+    for (range, expected) in [
+        (1..2, "library_previous:library"),
+        (0..2, "_archive"),
+        (0..1, "library:library"),
+    ] {
+        fixture.follow_results(BuildResults {
+            patch_yanks: Some(yanks[range].to_vec()),
+            ..BuildResults::default()
+        });
+        assert_eq!(fixture.follow_archive(&[], &[]).written_file_count, 0);
+        let layers = fixture.list_layers("app");
+        assert!(layers[0].ends_with(expected), "{layers:?}");
+    }
+}
+
+#[test]
+fn irreproducible_input_is_replaced_only_for_irreproducible_dependents() {
+    let fixture = create_fixture(RebuildPolicy::Transitive);
+    let follow_outputs = |outputs: &[(&str, &str)]| {
+        let convert =
+            |(name, output): &(&str, &str)| (name.to_string(), [output.to_string()].into());
+        fixture.follow_results(BuildResults {
+            local_outputs: Some(outputs.iter().map(convert).collect()),
+            ..BuildResults::default()
+        })
+    };
+    let report = follow_outputs(&[("library", "library-doc"), ("app", "app")]);
+    assert_eq!(report.written_file_count, 0);
+    assert_eq!(
+        Vec::from_iter(report.linked_names).join(" "),
+        "app built indirect library static wrapper"
+    );
+    let report = follow_outputs(&[("library", "library"), ("app", "app")]);
+    assert_eq!(report.updated_source_count, 1);
+    assert_eq!(fixture.list_layers("app"), ["library_archive"]);
+    assert_eq!(follow_outputs(&[]).written_file_count, 0);
+    fixture.follow_archive(&[], &["library"]);
+    assert_eq!(fixture.list_layers("app"), ["library:library"]);
 }

@@ -28,7 +28,7 @@ fn removed_source_follows_its_patch() {
     let unpatched_package = fixture.read_package("app");
     fixture.write_patch("app");
     fixture.import_all();
-    let patched_package = fixture.read_package("app");
+    let mut patched_package = fixture.read_package("app");
     remove_source(&mut fixture, "app");
     assert!(
         fixture
@@ -42,6 +42,9 @@ fn removed_source_follows_its_patch() {
     assert_eq!(fixture.read_package("app"), unpatched_package);
     fixture.write_patch("app");
     fixture.follow_archive(&[], &[]);
+    // The archive no longer has the versions of the binaries.
+    let sources = patched_package["command"]["sources"].as_table_mut();
+    sources.unwrap().remove("versions").unwrap();
     assert_eq!(fixture.read_package("app"), patched_package);
 }
 
@@ -197,4 +200,129 @@ fn removed_source_that_the_channel_lacks_has_no_recipe_until_it_returns() {
     fixture.follow_archive(&[], &[]);
     assert!(list_unavailable_sources(&fixture).is_empty());
     assert_eq!(fixture.list_pinned_versions("app"), "library=1");
+}
+
+#[test]
+fn follow_takes_a_lower_pin_only_with_the_suites_of_the_last_import() {
+    for drops_suite in [false, true] {
+        let mut fixture = create_fixture(RebuildPolicy::Changed);
+        let mut suite = fixture.list_suites().remove(0);
+        suite.name = "stable-security";
+        update_stanzas(&mut suite.binaries, &["Package: dpkg".to_owned()]);
+        fixture.other_suites.push(suite);
+        let selection = Selection {
+            build_results: Some(BuildResults::default()),
+            refreshed_sources: RecipeDirectory::open(
+                fixture.directory.path(),
+                fixture.release_seconds,
+            )
+            .unwrap()
+            .list_source_names(),
+            ..Selection::default()
+        };
+        fixture.import_selection(&selection).unwrap();
+        fixture.other_suites[0].binaries.clear();
+        if drops_suite {
+            fixture.other_suites.clear();
+        }
+        assert_eq!(fixture.import_selection(&selection).is_err(), drops_suite);
+    }
+}
+
+/// Returns a fixture whose channel has version 2 of `app`, and whose archive has lost version 3.
+fn create_emptied_fixture() -> Fixture {
+    let mut fixture = create_fixture(RebuildPolicy::Changed);
+    upload_source(&mut fixture, "app");
+    fixture.import_all();
+    let selection = Selection {
+        released_versions: Some(list_versions(&fixture.read_generated_files())),
+        ..Selection::default()
+    };
+    for text in [&mut fixture.sources, &mut fixture.binaries] {
+        *text = text.replace("Version: 2\n", "Version: 3\n");
+    }
+    fixture.import_all();
+    remove_source(&mut fixture, "app");
+    fixture.import_selection(&selection).unwrap();
+    fixture
+}
+
+#[test]
+fn emptied_recipe_returns_only_with_the_channels_version() {
+    let mut fixture = create_emptied_fixture();
+    fixture.add_source("app", "library");
+    for _ in 0..2 {
+        assert!(
+            fixture
+                .follow_archive(&[], &[])
+                .outdated
+                .contains_key("app")
+        );
+    }
+    upload_source(&mut fixture, "app");
+    fixture.follow_archive(&[], &[]);
+    assert_eq!(fixture.read_package("app")["version"], "2".into());
+}
+
+#[test]
+fn patch_of_an_emptied_recipe_is_reported() {
+    let fixture = create_emptied_fixture();
+    fixture.write_patch("app");
+    fixture.check_import().unwrap_err();
+    assert_eq!(fixture.follow_archive(&[], &[]).unapplied_changes.len(), 1);
+    let error = fixture.import_sources(&[]).unwrap_err().to_string();
+    assert!(error.contains("patches/app.patch"), "{error}");
+    fs_err::remove_file(fixture.directory.path().join("patches/app.patch")).unwrap();
+    fixture.import_all();
+}
+
+#[test]
+fn changed_override_of_a_removed_source_is_reported() {
+    let mut fixture = create_fixture(RebuildPolicy::Changed);
+    fixture.write_file("overrides.toml", "app.cpu_count = 2");
+    fixture.import_all();
+    remove_source(&mut fixture, "app");
+    for (text, expected_count) in [
+        ("app.cpu_count = 2\nxml.cpu_count = 3", 0),
+        ("app.cpu_count = 3", 1),
+        ("", 1),
+        (
+            "app = { cpu_count = 2, check = true, use_archive = true }",
+            0,
+        ),
+    ] {
+        fixture.write_file("overrides.toml", text);
+        let report = fixture.follow_archive(&[], &[]);
+        assert_eq!(report.unapplied_changes.len(), expected_count, "{text}");
+        assert_eq!(
+            fixture.import_sources(&[]).is_ok(),
+            expected_count == 0,
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn kept_recipe_gets_the_urls_of_the_current_mirror() {
+    let mut fixture = create_fixture(RebuildPolicy::Changed);
+    fixture.write_patch("library");
+    fixture.import_all();
+    remove_source(&mut fixture, "app");
+    fixture.import_all();
+    let mut expected_files = fixture.read_generated_files();
+    let mut suite = fixture.list_suites().remove(0);
+    suite.mirror_url = "http://other.invalid";
+    fixture.other_suites.push(suite);
+    fixture.sources.clear();
+    fixture.binaries.clear();
+    fixture.import_all();
+    for (path, text) in &mut expected_files {
+        if !path.ends_with("app.toml") {
+            *text = text.replace("mirror.invalid", "other.invalid");
+        }
+    }
+    expected_files.retain(|path, _| !path.ends_with("template.toml"));
+    let mut files = fixture.read_generated_files();
+    files.retain(|path, _| !path.ends_with("template.toml"));
+    assert_eq!(files, expected_files);
 }

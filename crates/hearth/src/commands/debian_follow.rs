@@ -1,11 +1,11 @@
 //! `hearth debian follow`: imports and publishes each update of the archive.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-use hearth_api::status::{ReleaseQuery, ReleaseStatus, StatusClient};
+use hearth_api::status::{PackageStatus, ReleaseQuery, ReleaseStatus, StatusClient};
 use hearth_collection::{Collection, Difference};
-use hearth_core::ChannelName;
+use hearth_core::{ChannelName, PackageName};
 use hearth_debian::{Archive, BuildResults, Fallbacks, RebuildPolicy, Selection, SuiteDates};
 use hearth_io::Diagnostic;
 
@@ -45,6 +45,7 @@ pub(super) async fn follow_archive(arguments: Arguments, context: &Context) -> a
         context,
         selection,
         imported_digest: None,
+        linked_names: Vec::new(),
     };
     let archive = arguments.import.open_current_archive().await?;
     follower.publish_update(&archive).await?;
@@ -71,6 +72,8 @@ struct Follower<'a> {
     selection: Selection,
     /// The state of the archive that the directory has.
     imported_digest: Option<String>,
+    /// Those of the last import's report.
+    linked_names: Vec<PackageName>,
 }
 
 impl Follower<'_> {
@@ -81,19 +84,27 @@ impl Follower<'_> {
         let fallbacks = Fallbacks::read(&self.arguments.import.output_directory)?;
         let results = self.fetch_build_results(sequence, &fallbacks).await?;
         if fallbacks.is_outdated(&results) {
-            let selection = Selection {
-                build_results: Some(results),
-                ..self.selection.clone()
-            };
-            self.import_selection(&archive, &selection).await?;
+            self.import_results(&archive, results).await?;
             self.publish_update(&archive).await?;
         }
         Ok(())
     }
 
+    async fn import_results(
+        &mut self,
+        archive: &Archive,
+        results: BuildResults,
+    ) -> anyhow::Result<bool> {
+        let selection = Selection {
+            build_results: Some(results),
+            ..self.selection.clone()
+        };
+        self.import_selection(archive, &selection).await
+    }
+
     /// Returns whether it has written a file.
     async fn import_selection(
-        &self,
+        &mut self,
         archive: &Archive,
         selection: &Selection,
     ) -> anyhow::Result<bool> {
@@ -107,6 +118,11 @@ impl Follower<'_> {
             self.context
                 .print_warning(format_fallbacks(&report.failed_names));
         }
+        for message in &report.unapplied_changes {
+            self.context.print_warning(message);
+        }
+        let names = report.linked_names.iter();
+        self.linked_names = names.map(|name| name.parse()).collect::<Result<_, _>>()?;
         Ok(report.written_file_count > 0)
     }
 
@@ -117,7 +133,12 @@ impl Follower<'_> {
         SuiteDates::record_archive(&self.arguments.import.output_directory, archive)?;
         let digest = Some(archive.compute_digest());
         if digest != self.imported_digest {
-            self.import_selection(archive, &self.selection).await?;
+            // A patch may have been both accepted and replaced since the last poll.
+            let results = BuildResults {
+                reproducible_versions: self.fetch_accepted_patches().await?,
+                ..BuildResults::default()
+            };
+            self.import_results(archive, results).await?;
             self.imported_digest = digest;
         }
         let error = match self.publish_directory().await {
@@ -132,6 +153,8 @@ impl Follower<'_> {
         if !self.import_selection(archive, &selection).await? {
             return Err(error);
         }
+        // The archive may have the channel's version of a source whose recipe is now empty.
+        self.imported_digest = None;
         self.publish_directory().await
     }
 
@@ -155,6 +178,29 @@ impl Follower<'_> {
         publisher.network.connect(self.context)
     }
 
+    /// Returns the version of each source with a pending patch that the channel's latest release reproduces.
+    async fn fetch_accepted_patches(&self) -> anyhow::Result<BTreeMap<String, String>> {
+        let fallbacks = Fallbacks::read(&self.arguments.import.output_directory)?;
+        if fallbacks.previous_patches.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        let network = self.connect_network()?;
+        let (charter, _) = network.fetch_heads().await?;
+        let channel = require_channel(self.arguments.channel.clone(), &charter)?;
+        let client = StatusClient::new(network.http, &network.genesis, &charter);
+        let mut results = BuildResults::default();
+        let names = fallbacks.previous_patches.keys();
+        add_accepted_names(&mut results, &client, &channel, None, names).await?;
+        let mut versions = HashMap::new();
+        if !results.reproducible_names.is_empty() {
+            versions = self.fetch_released_versions().await?;
+        }
+        let names = results.reproducible_names.iter();
+        Ok(names
+            .filter_map(|name| versions.remove_entry(name))
+            .collect())
+    }
+
     /// Returns what the release `sequence` has failed to build, and what it has accepted of `fallbacks`.
     async fn fetch_build_results(
         &self,
@@ -165,14 +211,17 @@ impl Follower<'_> {
         let (charter, _) = network.fetch_heads().await?;
         let channel = require_channel(self.arguments.channel.clone(), &charter)?;
         let client = StatusClient::new(network.http, &network.genesis, &charter);
-        let mut query = ReleaseQuery {
+        let query = ReleaseQuery {
             sequence: Some(sequence),
             ..ReleaseQuery::default()
         };
         let wait = WaitArguments::default();
         let logged = fetch_status(&client, &channel, &query, &wait, self.context).await?;
         let ReleaseStatus {
-            blockers, building, ..
+            blockers,
+            building,
+            progress,
+            ..
         } = logged.status;
         let unbuildable = building.iter().filter(|package| package.is_unbuildable);
         let mut results = BuildResults::default();
@@ -184,14 +233,26 @@ impl Follower<'_> {
                 results.failed_names.insert(name);
             }
         }
-        for name in watched_names {
-            query.package = name.parse().ok();
-            let result = client.fetch_logged_status(&channel, &query).await;
-            let logged = result.map_err(convert_log_error)?.ok();
-            let package = logged.and_then(|logged| logged.status.package);
-            if package.is_some_and(|package| package.status.is_accepted()) {
-                results.accepted_names.insert(name.clone());
-            }
+        add_accepted_names(
+            &mut results,
+            &client,
+            &channel,
+            Some(sequence),
+            watched_names,
+        )
+        .await?;
+        let names = if progress.needs_local_build_count > 0 {
+            &self.linked_names[..]
+        } else {
+            &[]
+        };
+        let network = &self.arguments.release.publisher.network;
+        let client = network.open_publisher_client(self.context, &channel, &charter)?;
+        // The other results need no mirror.
+        if let Err(error) = results.fetch_evidence(&client, sequence, names).await {
+            self.context.print_warning(format_args!(
+                "it is not known which inputs are yanked or do not reproduce: {error}"
+            ));
         }
         Ok(results)
     }
@@ -213,6 +274,33 @@ impl Follower<'_> {
             .map(|recipe| (recipe.name.to_string(), recipe.version.clone()))
             .collect())
     }
+}
+
+/// Adds those of `names` to `results` that the release `sequence`, or else the latest, has accepted.
+async fn add_accepted_names(
+    results: &mut BuildResults,
+    client: &StatusClient,
+    channel: &ChannelName,
+    sequence: Option<u64>,
+    names: impl IntoIterator<Item = &String>,
+) -> anyhow::Result<()> {
+    for name in names {
+        let query = ReleaseQuery {
+            sequence,
+            package: name.parse().ok(),
+            ..ReleaseQuery::default()
+        };
+        let result = client.fetch_logged_status(channel, &query).await;
+        let logged = result.map_err(convert_log_error)?.ok();
+        let package = logged.and_then(|logged| logged.status.package);
+        if let Some(package) = package.filter(|package| package.status.is_accepted()) {
+            results.accepted_names.insert(name.clone());
+            if package.status != PackageStatus::NeedsLocalBuild {
+                results.reproducible_names.insert(name.clone());
+            }
+        }
+    }
+    Ok(())
 }
 
 fn format_fallbacks(failed_names: &BTreeSet<String>) -> String {
