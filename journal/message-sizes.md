@@ -13,17 +13,13 @@ Both were indexed under one key each, so every assembly read all of them.
 |---|---|
 | Not charging the gaps between ranges | Needed, but each bundle would still decode every revocation. |
 | One key for each operator's subscriptions | An operator can append millions, and a lookup reads a key's whole bucket. |
-| One key for each revoked key, and a radix tree of each operator's subscriptions | Chosen: one lookup for each signer, and three for each subscriber. |
-
-The old keys stay, since clients of a58d3112 read static copies by them. An index entry of the genesis leaf marks a directory with the new ones.
-Its key differs from that of the charters in the last bit, so it needs no further read, and a peer's earlier copy has its bucket.
-A mirror derives the missing entries in the full check that it already had, and deletes nothing.
+| One key for each revoked key, and a radix tree of each operator's subscriptions, in the `Control` index | Built, and removed: a mirror that returned to a58d3112 took the entries for damage, and [deleted its copy of the log](bugs/upgrade/mirror_rollback_deletes_evidence.md). |
+| The same entries in a file of their own | Not built. Every reader of static files and every peer would need that file, and a rule for when it is stale. |
+| An index in the mirror's memory | Chosen. The writer fills it, and each of its heads refers to it. |
 
 After 390,000 revocations, an install costs a mirror 0.01 s of CPU instead of 0.35 s.
 
-**Cost.** 16 bytes of index for each revocation and subscription. The first start after the upgrade checks all files before it serves.
-A client of a static copy needs one more round trip for the revocations' buckets, and three for subscriptions.
-A mirror of a58d3112 takes an upgraded directory for damaged, and rebuilds it from the log.
+**Cost.** About 30 bytes of memory for each revocation (computed), and each start reads all revocations and subscriptions. A client of a static copy still reads them all, as in a58d3112.
 
 ## Records
 

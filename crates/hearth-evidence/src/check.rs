@@ -9,9 +9,7 @@ use hearth_io::fs::{ignore_not_found, read_limited};
 use hearth_tlog::{Frontier, Hash};
 
 use crate::index::IndexEntry;
-use crate::layout::{
-    EVIDENCE_DIRECTORY, FRAME_HEADER_BYTES, FileName, Head, IndexKind, Key, MAX_HEAD_BYTES,
-};
+use crate::layout::{EVIDENCE_DIRECTORY, FRAME_HEADER_BYTES, FileName, Head, Key, MAX_HEAD_BYTES};
 use crate::writer::{HASH_LEVEL_COUNT, LogPrefix};
 use crate::{ReadError, Snapshot, WriteError};
 
@@ -31,8 +29,7 @@ pub fn check_directory(mirror_directory: &Path, genesis: &Charter) -> Result<u64
 impl Snapshot {
     /// Returns the latest charter in the evidence of the mirror in `mirror_directory`.
     pub fn read_charter(mirror_directory: &Path, genesis: &Charter) -> Result<Charter, WriteError> {
-        let mut snapshot = Self::open(mirror_directory)?;
-        Ok(read_unchecked_state(&mut snapshot, genesis)?.1.charter)
+        Ok(read_unchecked_state(mirror_directory, genesis)?.1.charter)
     }
 }
 
@@ -45,9 +42,10 @@ pub(crate) fn read_head(directory: &Path, file: FileName) -> Result<Option<Head>
 
 /// Checks only the charter, the checkpoint, the right edge of the tree and the end of the leaf file.
 pub(crate) fn read_unchecked_state(
-    snapshot: &mut Snapshot,
+    mirror_directory: &Path,
     genesis: &Charter,
 ) -> Result<(Head, LogPrefix), WriteError> {
+    let mut snapshot = Snapshot::open(mirror_directory)?;
     let head = Head::clone(&snapshot.head);
     let mut prefix = LogPrefix::new(genesis);
     for (_, entry) in snapshot.find_leaves(&[Key::Governance])? {
@@ -73,7 +71,6 @@ pub(crate) fn read_unchecked_state(
     Ok((head, prefix))
 }
 
-/// If the files lack the operator index, all of its entries are pending in the result.
 pub(crate) fn read_checked_state(
     directory: &Path,
     head_file: FileName,
@@ -107,13 +104,9 @@ pub(crate) fn read_checked_state(
     let hash_entry =
         |kind: usize, entry: IndexEntry| hasher.hash_one((kind, entry.key, entry.location.0));
     let mut difference = 0u64;
-    let marker_key = Key::OperatorIndex.compute_hash();
-    let mut has_operator_index = false;
     // The runs come first, because a running writer removes them two minutes after a merge.
     for (kind, index) in head.indexes.iter().enumerate() {
         let mut subtract_entries = |entries: &[IndexEntry]| {
-            has_operator_index |= kind == IndexKind::Control as usize
-                && entries.iter().any(|entry| entry.key == marker_key);
             entries
                 .iter()
                 .for_each(|&entry| difference = difference.wrapping_sub(hash_entry(kind, entry)));
@@ -136,12 +129,6 @@ pub(crate) fn read_checked_state(
             |kind, entry| difference = difference.wrapping_add(hash_entry(kind as usize, entry)),
             |level, hash| hashes.push((level, *hash)),
         )?;
-        if has_operator_index {
-            for entry in prefix.operator_indexer.pending_entries.drain(..) {
-                difference =
-                    difference.wrapping_add(hash_entry(IndexKind::Control as usize, entry));
-            }
-        }
         require(header == expected_header, FileName::Leaves)?;
         for (level, expected_hash) in hashes.drain(..) {
             let mut hash = Hash::default();

@@ -8,13 +8,13 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
-    ActionId, ChannelName, Charter, Entry, KeyIndex, ObjectId, OperatorId, PublicKey, decode,
-    encode, hash_in_domain,
+    ActionId, ChannelName, Charter, Entry, KeyIndex, ObjectId, decode, encode, hash_in_domain,
 };
 use hearth_tlog::SignedCheckpoint;
 use hearth_verify::verify_cosigned_time;
 
 use crate::index::{IndexEntry, IndexManifest, Run};
+use crate::operator_index::OperatorIndex;
 use crate::{ReadError, Snapshot};
 
 /// The directory, and the URL prefix, of the evidence files within a mirror.
@@ -60,12 +60,15 @@ impl fmt::Display for FileName {
 pub(crate) const RUN_DIRECTORY: &str = "index";
 
 /// Describes the files that hold exactly the leaves of `checkpoint`.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Head {
     pub(crate) checkpoint: SignedCheckpoint,
     pub(crate) leaf_file_size: u64,
     /// Indexed by [`IndexKind`].
     pub(crate) indexes: [IndexManifest; INDEX_COUNT],
+    /// Only the heads of a writer have it.
+    #[borsh(skip)]
+    pub(crate) operator_index: Option<OperatorIndex>,
 }
 
 impl Head {
@@ -150,7 +153,6 @@ pub(crate) const INDEX_COUNT: usize = 4;
 pub(crate) enum Key<'a> {
     /// The genesis charter, and every amendment and roster update.
     Governance,
-    /// Every revocation. This and the next serve readers without [`Self::OperatorIndex`].
     Revocations,
     Subscriptions,
     /// Every release of a channel, so in order of sequence.
@@ -174,17 +176,6 @@ pub(crate) enum Key<'a> {
     RosterSnapshot {
         sequence: u32,
     },
-    /// The genesis charter, in a directory that has the entries of the next three variants.
-    OperatorIndex,
-    Revocation(PublicKey),
-    /// The first subscription of each operator.
-    FirstSubscriptions,
-    /// See [`crate::operator_index`].
-    SubscriptionNode {
-        operator: OperatorId,
-        level: u8,
-        prefix: u64,
-    },
 }
 
 impl Key<'_> {
@@ -197,10 +188,6 @@ impl Key<'_> {
             | Self::Advisories(_)
             | Self::RosterChanges
             | Self::RosterSnapshot { .. }
-            | Self::OperatorIndex
-            | Self::Revocation(_)
-            | Self::FirstSubscriptions
-            | Self::SubscriptionNode { .. }
             | Self::Delegation(_) => IndexKind::Control,
             Self::Object(_) => IndexKind::Objects,
             Self::Bindings(_) => IndexKind::Bindings,
@@ -218,8 +205,6 @@ impl Key<'_> {
             Self::Bindings(action) | Self::Schedules(action) => read_word(&action.0, 0),
             Self::Votes(action) => read_word(&action.0, 1),
             Self::OtherRecords(action) => read_word(&action.0, 2),
-            // It is in a bucket that every assembly reads anyway.
-            Self::OperatorIndex => Self::Governance.compute_hash() ^ 1,
             _ => read_word(&hash_in_domain("evidence-key", self), 0),
         }
     }

@@ -22,7 +22,7 @@ use crate::layout::{
 use crate::{LookupError, ReadError};
 
 /// The most bytes that one snapshot reads, apart from the gaps between coalesced ranges.
-const MAX_READ_BYTES: u64 = 4 * MAX_BUNDLE_BYTES as u64;
+pub(crate) const MAX_READ_BYTES: u64 = 4 * MAX_BUNDLE_BYTES as u64;
 /// The gaps hold unrelated entries. Past this many bytes of them, ranges are read separately.
 const MAX_GAP_READ_BYTES: u64 = MAX_BUNDLE_BYTES as u64;
 /// The most locations that one batch of lookups returns.

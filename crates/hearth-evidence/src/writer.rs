@@ -23,7 +23,7 @@ use crate::layout::{
     EVIDENCE_DIRECTORY, FRAME_HEADER_BYTES, FileName, HASH_LEVEL_HEIGHT, Head, INDEX_COUNT,
     IndexKind, Location, RUN_DIRECTORY, index_leaf,
 };
-use crate::operator_index::OperatorIndexer;
+use crate::operator_index::OperatorIndex;
 use crate::{ReadError, Snapshot, WriteError};
 
 /// A check that fails to read a file is repeated after each of these delays.
@@ -45,7 +45,7 @@ pub(crate) struct LogPrefix {
     pub(crate) charter: Charter,
     pub(crate) frontier: Frontier,
     pub(crate) leaf_file_size: u64,
-    pub(crate) operator_indexer: OperatorIndexer,
+    pub(crate) operator_index: OperatorIndex,
 }
 
 impl LogPrefix {
@@ -55,7 +55,7 @@ impl LogPrefix {
             charter: genesis.clone(),
             frontier: Frontier::default(),
             leaf_file_size: 0,
-            operator_indexer: OperatorIndexer::default(),
+            operator_index: OperatorIndex::default(),
         }
     }
 
@@ -77,7 +77,7 @@ impl LogPrefix {
         header[8..].copy_from_slice(&length.to_le_bytes());
         let offset = self.leaf_file_size + header.len() as u64;
         index_leaf(&entry, offset, leaf.len(), on_entry);
-        self.operator_indexer
+        self.operator_index
             .index_leaf(&entry, Location::new(offset, leaf.len()));
         self.leaf_file_size += (header.len() + leaf.len()) as u64;
         self.frontier.push_with(hash_leaf(leaf), |height, hash| {
@@ -185,25 +185,21 @@ impl EvidenceWriter {
         Self::open_files(directory, None, LogPrefix::new(genesis))
     }
 
-    /// Like [`Self::open`], in time that does not grow with the log if the files end as the head says.
-    /// Files without the operator index gain it from the check of [`Self::open`].
+    /// Like [`Self::open`], but it reads only the charters, revocations and subscriptions if the files end
+    /// as the head says.
     pub(crate) fn resume(mirror_directory: &Path, genesis: &Charter) -> Result<Self, WriteError> {
         let read_state = || -> Result<_, WriteError> {
-            let mut snapshot = Snapshot::open(mirror_directory)?;
-            if !snapshot.has_operator_index()? {
-                return Ok(None);
-            }
-            let (head, mut prefix) = read_unchecked_state(&mut snapshot, genesis)?;
-            prefix.operator_indexer = OperatorIndexer::resume(&mut snapshot)?;
-            Ok(Some((head, prefix)))
+            let (head, mut prefix) = read_unchecked_state(mirror_directory, genesis)?;
+            prefix.operator_index = OperatorIndex::read(Snapshot::open(mirror_directory)?)?;
+            Ok((head, prefix))
         };
         match read_state() {
-            Ok(Some((head, prefix))) => Self::open_files(
+            Ok((head, prefix)) => Self::open_files(
                 mirror_directory.join(EVIDENCE_DIRECTORY),
                 Some(head),
                 prefix,
             ),
-            Ok(None) | Err(_) => Self::open(mirror_directory, genesis),
+            Err(_) => Self::open(mirror_directory, genesis),
         }
     }
 
@@ -216,6 +212,10 @@ impl EvidenceWriter {
             .as_ref()
             .map(|head| head.indexes.clone())
             .unwrap_or_default();
+        let head = head.map(|head| Head {
+            operator_index: Some(prefix.operator_index.clone()),
+            ..head
+        });
         let size = head.as_ref().map_or(0, Head::get_size);
         let runs = Vec::from_iter(head.iter().flat_map(Head::list_runs));
         let synced_head = read_head(&directory, FileName::SyncedHead).unwrap_or_default();
@@ -295,17 +295,6 @@ impl EvidenceWriter {
                 self.hash_files[usize::from(level)].write_all(&hash)?;
             }
         }
-        self.flush_buffers()
-    }
-
-    /// Moves the operator index's pending entries to `Control`, and writes each tail that is too long.
-    fn flush_buffers(&mut self) -> Result<(), WriteError> {
-        let control = &mut self.indexes[IndexKind::Control as usize];
-        for entry in std::mem::take(&mut self.prefix.operator_indexer.pending_entries) {
-            control.tail.push(entry);
-            self.merged_runs
-                .extend(control.limit_buffer(&self.directory)?);
-        }
         for index in &mut self.indexes {
             self.merged_runs
                 .extend(index.limit_buffer(&self.directory)?);
@@ -325,7 +314,6 @@ impl EvidenceWriter {
         {
             return Ok(());
         }
-        self.flush_buffers()?;
         self.leaf_file.flush()?;
         self.hash_files.iter_mut().try_for_each(Write::flush)?;
         for index in &mut self.indexes {
@@ -336,6 +324,7 @@ impl EvidenceWriter {
             checkpoint,
             leaf_file_size: self.prefix.leaf_file_size,
             indexes: self.indexes.clone(),
+            operator_index: Some(self.prefix.operator_index.clone()),
         };
         write_atomic(
             &self.directory.join(FileName::Head.to_string()),

@@ -4,6 +4,6 @@
 
 **Cause.** Each assembly read every revocation.
 
-**Fix.** The index lists a revocation under its key. See [message sizes](../../message-sizes.md), also for the cost.
+**Fix.** The mirror's index lists a revocation under its key. See [message sizes](../../message-sizes.md), also for the cost.
 
 **Test.** tests/system/mirror/colluders_revocations_slow_every_install.py, and in CI `assembly_reads_no_unrelated_revocation_and_no_replaced_subscription`.
