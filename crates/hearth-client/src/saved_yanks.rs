@@ -8,7 +8,8 @@ use hearth_core::{ChannelName, PackageName};
 use hearth_io::fs::{ignore_not_found, write_durable};
 use hearth_verify::{Freshness, UnseenYanks, VerifiedGraph};
 
-use crate::ClientError;
+use crate::state::get_state_directory;
+use crate::{Client, ClientError};
 
 const FILE_NAME: &str = "unseen-yanks.json";
 
@@ -74,6 +75,26 @@ impl SavedYanks {
             }
         }
         self.0.retain(|_, packages| !packages.is_empty());
+    }
+}
+
+impl Client {
+    /// Fails if the log has reported a yank of one of `names` that no source has shown. Whoever adds a
+    /// package without a query must check this beside the verified yanks.
+    pub fn check_saved_yanks<'a>(
+        &self,
+        channel: &ChannelName,
+        mut names: impl Iterator<Item = &'a PackageName>,
+    ) -> Result<(), ClientError> {
+        let network = self.get_genesis().compute_network_id();
+        let saved = SavedYanks::read(&get_state_directory(self.get_directories(), &network))?;
+        let Some(packages) = saved.0.get(channel) else {
+            return Ok(());
+        };
+        match names.find(|name| packages.contains_key(*name)) {
+            Some(name) => Err(ClientError::UnseenYank(name.clone())),
+            None => Ok(()),
+        }
     }
 }
 

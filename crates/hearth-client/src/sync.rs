@@ -206,6 +206,15 @@ impl Client {
                             .is_some()
                     })
         };
+        let adds_saved_yank = |manifest: &Manifest| {
+            let current = &own_profile.current.manifest.packages;
+            let added = manifest
+                .packages
+                .iter()
+                .filter(|(id, _)| !current.contains_key(id));
+            let names = added.map(|(_, package)| &package.name);
+            !options.allows_yanked && self.check_saved_yanks(&lock.channel, names).is_err()
+        };
         for profile in [own_profile.profile.clone()]
             .into_iter()
             .chain(Profile::list_profiles(&self.directories)?)
@@ -249,6 +258,7 @@ impl Client {
                     if locked.iter().all(has_version)
                         && is_usable(&manifest)
                         && !locked.keys().any(|root| adds_yank(&manifest, root))
+                        && !adds_saved_yank(&manifest)
                         && manifest.list_trees().all(|(id, _)| store.contains(id))
                     {
                         return Ok(Some(manifest));

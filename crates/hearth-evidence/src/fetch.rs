@@ -344,8 +344,8 @@ impl<'a> GraphFetcher<'a> {
         };
         match &self.confirmations {
             None if recency == Recency::Current && is_current => return NextStep::Finish,
-            Some(earlier)
-                if !earlier.contradicts_release(graph) && !earlier.covers_packages(graph) => {}
+            // Even a graph that the log contradicts may be the best, so its yanks must be known.
+            Some(earlier) if !earlier.covers_packages(graph) => {}
             Some(earlier) if !is_complete(earlier) => return NextStep::AskRemainingSources,
             Some(earlier) if packages.iter().all(|each| earlier.is_requested(each)) => {
                 return NextStep::Finish;

@@ -5,19 +5,10 @@
 # Expected: the install is refused.
 # Got: exit status 0, with no warning.
 # CONTROL=1 forwards the head unchanged.
+from hidden_advisories import hide_advisories
 from package_devnet import *
 
 MESSAGE = "remote-code-execution"
-
-
-def find_leaf_location(path, text):
-    leaves, offset = open(path, "rb").read(), 0
-    while offset < len(leaves):
-        (length,) = struct.unpack_from("<H", leaves, offset + 8)
-        offset += 10
-        if text.encode() in leaves[offset:offset + length]:
-            return struct.pack("<Q", offset << 16 | length)
-        offset += length
 
 
 def check_case(network):
@@ -26,14 +17,11 @@ def check_case(network):
     network.run_hearth("yank", "tool", 1, "--channel", "stable", "--message", MESSAGE, must_succeed=True)
     # No checkpoint from before the yank is current after 30 s.
     time.sleep(35)
-    location = find_leaf_location(network.get_data_directory("mirror-0") + "/evidence/leaves", MESSAGE)
-    require(location, "the mirror lacks the advisory")
+    leaves = open(network.get_data_directory("mirror-0") + "/evidence/leaves", "rb").read()
+    hide_advisories(send_request(network.urls["mirror-0"] + "/evidence/head")[1], leaves, [MESSAGE])
 
     def edit_response(path, body):
-        index = body.find(location) - 8
-        if IS_CONTROL or path != "/evidence/head" or index < 0:
-            return body
-        return body[:index] + bytes([body[index] ^ 1]) + body[index + 1:]
+        return body if IS_CONTROL or path != "/evidence/head" else hide_advisories(body, leaves, [MESSAGE])
 
     url = start_proxy(network.urls["mirror-0"], lambda path, body: None if path.startswith("/v1/") else body, edit_response)
     # On a busy machine, a mirror can answer before the source.

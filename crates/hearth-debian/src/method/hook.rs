@@ -120,6 +120,11 @@ pub async fn check_apt_files(
                 // Each file was verified when it was downloaded, and an offline upgrade must work.
                 Err(ClientError::Evidence(FetchError::Unavailable(_))) => {
                     check_known_yanks(&client, channel, &history, releases.values().flatten())?;
+                    let names = releases
+                        .values()
+                        .flatten()
+                        .map(|(output, _)| &output.package);
+                    client.check_saved_yanks(channel, names)?;
                     warnings.push(format!(
                         "no source of {channel} answered, so a cached file may have been yanked"
                     ));
