@@ -7,4 +7,4 @@ Operators that moved to a scheduler which was added during the measurement count
 
 **Fix.** It refreshes the charter before each sample.
 
-**Test.** The script of this name.
+**Test.** The script of this name, whose set-up failed once in 20 runs under load, and in CI `governance/roster_measure_asks_new_scheduler`.

@@ -6,7 +6,6 @@
 #   dependency. The log is asked only about the packages of the first source's graph.
 # Expected: the install exits 3 or 4.
 # CONTROL=1 omits the first source.
-import struct
 from pathlib import Path
 
 from hidden_advisories import hide_advisories
