@@ -380,7 +380,7 @@ impl EvidenceService {
         }
     }
 
-    /// Checks the files, and returns to the last head or, if they are damaged, to an empty log.
+    /// Checks the files, and returns to the last head or, if the leaves are damaged, to an empty log.
     async fn reopen_writer(&self, is_replaceable: bool) -> Result<(), WriteError> {
         let service = self.clone();
         let task = tokio::task::spawn_blocking(move || {

@@ -4,6 +4,8 @@
 //! in full, and if any is damaged returns to the head of [`sync_head`], or else to the first leaf. A
 //! mirror that starts checks only their ends, and the rest in the background.
 
+mod reindex;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{BufWriter, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
@@ -17,6 +19,7 @@ use hearth_io::fs::{
 use hearth_tlog::{Frontier, Hash, SignedCheckpoint, hash_leaf};
 use hearth_verify::{CheckpointRule, verify_checkpoint, verify_cosigned_time};
 
+use self::reindex::VerifiedLeaves;
 use crate::check::{read_checked_state, read_head, read_unchecked_state};
 use crate::index::{IndexEntry, IndexManifest, Run};
 use crate::layout::{
@@ -139,8 +142,8 @@ fn probe_directory(directory: &Path) -> std::io::Result<()> {
 }
 
 impl EvidenceWriter {
-    /// Resumes from the head in `mirror_directory`. Files that are damaged, or of another network,
-    /// are removed. It fails, and removes nothing, if a file is unreadable.
+    /// Resumes from the head in `mirror_directory`. Damaged files are derived from the leaves again. If those
+    /// are damaged, or of another network, all are removed. It fails, and removes nothing, if a file is unreadable.
     pub fn open(mirror_directory: &Path, genesis: &Charter) -> Result<Self, WriteError> {
         Self::open_or_replace(mirror_directory, genesis, false)
     }
@@ -177,8 +180,15 @@ impl EvidenceWriter {
                 Ok(None) => {}
                 Err(error) if may_be_transient(&error) && !is_replaceable => return Err(error),
                 Err(error) => {
-                    tracing::warn!(%error, %file, "the evidence files are damaged; rebuilding them from the log");
+                    tracing::warn!(%error, %file, "the evidence files are damaged; rebuilding them");
                 }
+            }
+        }
+        for file in [FileName::Head, FileName::SyncedHead] {
+            match VerifiedLeaves::read(&directory, file, genesis) {
+                Ok(leaves) => return leaves.reindex(&directory, genesis),
+                Err(error) if may_be_transient(&error) && !is_replaceable => return Err(error),
+                Err(_) => {}
             }
         }
         ignore_not_found(fs_err::remove_dir_all(&directory))?;
@@ -282,19 +292,30 @@ impl EvidenceWriter {
 
     /// Appends the next leaves of the log. Readers do not see them before [`Self::publish`].
     pub fn append_leaves(&mut self, leaves: &[Vec<u8>]) -> Result<(), WriteError> {
-        let mut hashes = Vec::new();
         for leaf in leaves {
-            let header = self.prefix.push_leaf(
-                leaf,
-                |kind, entry| self.indexes[kind as usize].tail.push(entry),
-                |level, hash| hashes.push((level, *hash)),
-            )?;
+            let header = self.index_leaf(leaf)?;
             self.leaf_file.write_all(&header)?;
             self.leaf_file.write_all(leaf)?;
-            for (level, hash) in hashes.drain(..) {
-                self.hash_files[usize::from(level)].write_all(&hash)?;
-            }
         }
+        self.limit_buffers()
+    }
+
+    /// Adds the next leaf to the indexes and the hash files, and returns its frame header.
+    fn index_leaf(&mut self, leaf: &[u8]) -> Result<[u8; FRAME_HEADER_BYTES], WriteError> {
+        let mut result = Ok(());
+        let header = self.prefix.push_leaf(
+            leaf,
+            |kind, entry| self.indexes[kind as usize].tail.push(entry),
+            |level, hash| {
+                if result.is_ok() {
+                    result = self.hash_files[usize::from(level)].write_all(hash);
+                }
+            },
+        )?;
+        Ok(result.map(|()| header)?)
+    }
+
+    fn limit_buffers(&mut self) -> Result<(), WriteError> {
         for index in &mut self.indexes {
             self.merged_runs
                 .extend(index.limit_buffer(&self.directory)?);

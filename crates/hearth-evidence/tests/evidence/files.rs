@@ -180,13 +180,41 @@ fn damage_to_any_file_is_detected_and_never_changes_a_closure() {
         }
         std::fs::write(&path, original).unwrap();
     }
-    std::fs::write(directory.path().join("evidence/hashes/0"), [0; 4096]).unwrap();
+    std::fs::write(directory.path().join("evidence/leaves"), [0; 4096]).unwrap();
     assert_eq!(
         EvidenceWriter::open(directory.path(), &log.genesis)
             .unwrap()
             .get_size(),
         0
     );
+}
+
+#[test]
+fn damage_to_a_derived_file_discards_no_leaf() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut log, _) = build_pair(3);
+    // These fill more than the head's tail, so the index has a run.
+    let leaf = log.leaves.last().unwrap().clone();
+    log.replace_leaves([log.leaves.clone(), vec![leaf; 10_000]].concat());
+    log.write_mirror(directory.path());
+    let mut paths = list_files(directory.path());
+    paths.retain(|path| !path.ends_with("leaves"));
+    assert!(
+        paths
+            .iter()
+            .any(|path| path.parent().unwrap().ends_with("index"))
+    );
+    for path in paths {
+        let mut bytes = std::fs::read(&path).unwrap();
+        let Some(byte) = bytes.last_mut() else {
+            continue;
+        };
+        *byte ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+        let writer = EvidenceWriter::open(directory.path(), &log.genesis).unwrap();
+        assert_eq!(writer.get_size(), log.leaves.len() as u64, "{path:?}");
+        check_directory(directory.path(), &log.genesis).unwrap();
+    }
 }
 
 #[test]

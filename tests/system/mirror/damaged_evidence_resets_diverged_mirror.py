@@ -1,0 +1,35 @@
+#!/usr/bin/env python3
+# Promise O20: after an accepted loss, a follower that holds lost entries fails /health and never resets itself.
+# Trigger: a mirror holds 20 yanks that an accepted loss gave up. It restarts with one flipped bit in evidence/hashes/0, which is derived.
+# Expected: it keeps its leaves and fails /health.
+# Got: it deletes them, follows the new epoch, and answers /health with 200.
+# CONTROL=1 flips no bit.
+import log_replicas as log
+from log_recovery import start_mirror, wait_for_mirror, wipe_replicas
+
+YANK_COUNT = 20
+
+
+def check_promise(devnet):
+    replicas, publisher = log.start_grown_log(devnet, 3), log.Publisher(devnet)
+    mirror = start_mirror(devnet)
+    wait_for_mirror(mirror, max(log.append_advisory(replicas, publisher, f"abandoned-{number}") for number in range(YANK_COUNT)))
+    mirror.stop_process()
+    wipe_replicas(replicas, replicas)
+    devnet.accept_loss(replicas[0])
+    log.require(log.wait_until(lambda: all(replica.is_healthy() for replica in replicas), 60), "the log does not resume")
+    for path in [] if log.IS_CONTROL else [mirror.data_directory / "evidence/hashes/0"]:
+        content = bytearray(path.read_bytes())
+        content[0] ^= 1
+        path.write_bytes(content)
+    mirror.start_process()
+
+    def read_health():
+        return log.send_request(mirror.url + "/health")
+
+    has_been_healthy = bool(log.wait_until(lambda: read_health()[0] == 200, 40))
+    kept_count = sum(path.read_bytes().count(b"abandoned-") for path in mirror.data_directory.rglob("leaves"))
+    return kept_count >= YANK_COUNT and not has_been_healthy, f"the mirror keeps {kept_count} of {YANK_COUNT} lost yanks, and /health answers {read_health()}"
+
+
+log.run_case(check_promise)
