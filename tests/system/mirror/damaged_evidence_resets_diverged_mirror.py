@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 # Promise O20: after an accepted loss, a follower that holds lost entries fails /health and never resets itself.
 # Trigger: a mirror holds 20 yanks that an accepted loss gave up. It restarts with one flipped bit in evidence/hashes/0, which is derived.
 # Expected: it keeps its leaves and fails /health.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 # Promises O18, B2, M10: an accepted loss keeps the newest history of any mirror, and evidence is rebuilt only from a log that has it.
 # Trigger: every replica loses its disk. The mirror restarts with one flipped bit in an index run, which is derived from its intact leaves.
 # Expected: the mirror keeps its leaves, and the accepted loss recovers all 3,000 acknowledged yanks from it.
