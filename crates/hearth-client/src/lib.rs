@@ -76,4 +76,4 @@ pub use store::Store;
 pub use sync::LockMode;
 pub use tree::TreeId;
 pub use view::{Conflict, View, ViewPackage};
-pub use yanks::{Yank, read_yanks};
+pub use yanks::{Yank, read_unseen_yanks, read_yanks};

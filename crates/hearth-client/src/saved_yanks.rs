@@ -14,7 +14,7 @@ use crate::{Client, ClientError};
 const FILE_NAME: &str = "unseen-yanks.json";
 
 #[derive(Debug, Clone, Default, PartialEq)]
-pub(crate) struct SavedYanks(BTreeMap<ChannelName, UnseenYanks>);
+pub(crate) struct SavedYanks(pub(crate) BTreeMap<ChannelName, UnseenYanks>);
 
 impl SavedYanks {
     pub(crate) fn read(directory: &Path) -> Result<Self, ClientError> {

@@ -1,5 +1,7 @@
 //! The yanks that a client knows of. They are outside every profile, so a rollback keeps them.
 
+use std::collections::BTreeSet;
+
 use hearth_api::read_trust_file;
 use hearth_core::{
     Advisory, BlobId, BlobRef, ChannelName, NetworkId, OutputRef, PackageName, is_covered_by_yank,
@@ -8,6 +10,7 @@ use hearth_io::fs::ignore_not_found;
 use hearth_verify::{ClientState, ClosurePackage};
 use serde::{Deserialize, Serialize};
 
+use crate::saved_yanks::SavedYanks;
 use crate::state::{StateDirectory, get_state_directory};
 use crate::{
     ClientError, Directories, InstalledPackage, InstalledRoot, Manifest, Profile,
@@ -65,6 +68,31 @@ pub fn read_yanks(directories: &Directories) -> Result<Vec<Yank>, ClientError> {
         Some(network) => list_yanks(directories, read_verified_state(directories, &network)?),
         None => Ok(Vec::new()),
     }
+}
+
+/// Returns the packages of `manifest` for which the log has reported a yank that no source has shown.
+pub fn read_unseen_yanks(
+    directories: &Directories,
+    manifest: &Manifest,
+) -> Result<BTreeSet<PackageName>, ClientError> {
+    let Some(network) = read_trusted_network(directories)? else {
+        return Ok(BTreeSet::new());
+    };
+    let saved = SavedYanks::read(&get_state_directory(directories, &network))?;
+    let mut names = BTreeSet::new();
+    for (channel, packages) in &saved.0 {
+        let roots = manifest.roots.iter();
+        for package in
+            manifest.list_closure_packages(roots.filter(|(_, root)| root.channel == *channel))
+        {
+            names.extend(
+                packages
+                    .contains_key(&package.name)
+                    .then(|| package.name.clone()),
+            );
+        }
+    }
+    Ok(names)
 }
 
 /// Returns the network of the stored trust file, from which the profiles are installed.

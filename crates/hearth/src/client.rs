@@ -78,12 +78,20 @@ pub(crate) fn warn_of_yanks(
     manifest: &hearth_client::Manifest,
     context: &Context,
 ) -> anyhow::Result<Vec<hearth_client::Yank>> {
-    let yanks = hearth_client::read_yanks(&context.get_directories()?).unwrap_or_else(|error| {
+    let directories = context.get_directories()?;
+    let read_all = || -> Result<_, hearth_client::ClientError> {
+        let unseen_names = hearth_client::read_unseen_yanks(&directories, manifest)?;
+        Ok((hearth_client::read_yanks(&directories)?, unseen_names))
+    };
+    let (yanks, unseen_names) = read_all().unwrap_or_else(|error| {
         context.print_warning(format_args!(
             "it is not known which versions are yanked: {error}"
         ));
-        Vec::new()
+        Default::default()
     });
+    for name in unseen_names {
+        context.print_warning(hearth_client::ClientError::UnseenYank(name));
+    }
     let yanks = manifest.select_yanks(&yanks);
     yanks.iter().for_each(|yank| context.print_warning(yank));
     Ok(yanks)

@@ -50,7 +50,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         // The signed amendments name the nodes, also while the log is down or runs release 0.1.0.
         let result = log.refresh_charter(CHARTER_TIMEOUT).await;
         let (Ok(charter) | Err(charter)) = &result;
-        let report = fetch_report(&http, &log, charter, context).await;
+        let report = fetch_report(&http, result.is_ok().then_some(&log), charter, context).await;
         anyhow::Ok((report, result.is_ok()))
     })?;
     context.print_report(&report, format_report)?;
@@ -62,9 +62,10 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     Ok(())
 }
 
+/// `log` is `None` if it has just failed to answer.
 async fn fetch_report(
     http: &HttpClient,
-    log: &LogClient,
+    log: Option<&LogClient>,
     charter: &Charter,
     context: &Context,
 ) -> FleetReport {
@@ -121,7 +122,7 @@ async fn fetch_report(
 
 async fn fetch_builders(
     http: &HttpClient,
-    log: &LogClient,
+    log: Option<&LogClient>,
     charter: &Charter,
     context: &Context,
 ) -> Vec<BuilderGroup> {
@@ -148,7 +149,11 @@ async fn fetch_builders(
     if builders.is_empty() {
         return Vec::new();
     }
-    let heads = log.fetch_heads().await.inspect_err(|error| {
+    let heads = match log {
+        Some(log) => log.fetch_heads().await.map_err(anyhow::Error::from),
+        None => Err(anyhow!("the log has not confirmed the charter")),
+    };
+    let heads = heads.inspect_err(|error| {
         context.print_warning(format_args!("cannot name the builders' operators: {error}"));
     });
     let roster = heads.ok().map(|(_, roster, _)| roster);
