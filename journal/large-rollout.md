@@ -110,7 +110,7 @@ on another seed and other machines. [Prefetching](prefetch.md#what-stands-in-the
 | Slot time in fetches | 16, 15, 16% | 32, 15, 17% |
 
 The host withheld 1,336 s of CPU time from the first run of 8c8a3c86, and under 20 s from the others. **The other two are 5 to 7% slower than a58d3112, where the target is 0.8 times.**
-So the prefetch's simulated gain does not show on real processes. No change was measured alone; the next measurement is this one without the prefetch.
+So the prefetch's simulated gain does not show on real processes. Without it, the median p99 is [0.94 times as long](prefetch.md), so it was removed. That build was not timed beside a58d3112.
 
 ## The variants
 

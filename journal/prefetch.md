@@ -13,7 +13,17 @@ hearth-bench simulate full --replica-count 5 --input-cache-gib 60 --setup-file s
 
 Uncommitted builds had each change behind a variable, and replaced each fetch with a delay. The machine's load was 100 to 380 on 32 cores, so nothing was timed on real processes.
 
-[Later runs on real processes](large-rollout.md#deep) showed no gain.
+**The prefetch was removed, because it is slower on real processes.** Commits 1d6a3739 and fb789ae1 have its code. It [gained nothing at scale 1](large-rollout.md#deep).
+`deep --scale 0.25 --time-factor 0.01 --seed 270110204` then ran alternately on 32 idle cores, at 31489204 and with only the dispatcher's choice of a prefetch disabled. No run had a violation.
+
+| | With | Without |
+|---|---|---|
+| p99, s | 95.6, 99.9, 94.0 | **93.4, 88.8, 89.5** |
+| p100, s | 110, 127, 118 | 109, 109, 113 |
+| Slot time in fetches | 25, 26, 24% | 23, 20, 21% |
+| The machine's CPU time, s | 1,563, 1,642, 1,516 | 1,577, 1,407, 1,446 |
+
+The simulation below assumed that fetches wait for latency. They grew with the prefetch, which suggests that they wait for the caches, and that its unused downloads add to that.
 
 ## What fetches cost
 
@@ -30,13 +40,12 @@ a real one there, and the cause of the difference was not found.
 ## Prefetching
 
 With each lease, the dispatcher may name a queued run for the same machine. The builder downloads that run's inputs once its own build has started.
-[Scheduler rules](../docs/scheduler-rules.md#selection) has the limits.
 
 | Option | |
 |---|---|
 | Lease one run more than the slots, and fetch without a slot | Not built. It would cover every run, but the run waits behind a build that may overrun or hang. The planner would count it as started, and it would take the slot that a preemption frees |
 | Name the head of the queue, and change no placement | Not built. On an operator with n machines, about one in n would be used |
-| Name a run that stays queued, and that other machines skip while they have another | Kept. The planner and its messages are unchanged, and no slot idles for it |
+| Name a run that stays queued, and that other machines skip while they have another | Built. The planner and its messages are unchanged, and no slot idles for it |
 
 A response can have no new field that release 0.2.0 would skip. But that release ignores an assignment whose lease it already has, so the named task is a second assignment with the same lease.
 
@@ -51,10 +60,8 @@ Each fetch here took an exponential time with a mean of 300 ms, which a prefetch
 So p99 is **0.94 times** as long, and the last row was dropped. At scale 1, where fetches are a third of that share, it was not measured.
 
 **Cost.** Of about 100,000 runs, 16,000 had a prefetch on a machine that did not run them. That is up to 16% more downloads, less the inputs that a later run uses. Each prefetch also sends one more task.
-`large` at full size then proved to be bound by the caches' links, with half of all responses being 429. So a run prefetches nothing if a cache answered 429 during its own download.
-The figures above do not include that rule, and its effect on real processes was not measured. With its own downloads, the simulator needs 274 kB for each run of seed 1101.
 
-The committed simulator has the dispatcher's part, and does not start the download early. So it shows only what the other order costs. At scale 0.15, the variants of `benchmarks/derive_workload.py`
+The simulator of that commit had the dispatcher's part, and did not start the download early. So it showed only what the other order costs. At scale 0.15, the variants of `benchmarks/derive_workload.py`
 took these multiples of the mean times of 5a778f0b. Single seeds ranged from 0.69 to 1.22 at p99.
 
 | | Seeds from 1121 | p99 | p100 | Demand p90 |
@@ -64,11 +71,9 @@ took these multiples of the mean times of 5a778f0b. Single seeds ranged from 0.6
 | `dominant` | 3 | 1.00 | 0.99 | 1.01 |
 | `largest-abstain` | 3 | 1.00 | 0.97 | 0.97 |
 | `largest-forge` | 3 | 0.88 | 0.93 | 1.02 |
-| `late-colluders` | 6 | 1.03 | 1.01 | 1.04 |
+| `late-colluders` | 3 | 1.05 | 0.96 | 1.03 |
 | `overlapping` | 3 | 1.00 | 1.02 | 1.02 |
-| `returning` | 6 | 1.02 | 0.95 | 1.01 |
-
-Two rows got three more seeds because of their first three: `late-colluders` had 1.05 at p99, and `returning` 1.14 at p100. The 1.16 of `both-leaders` was not repeated.
+| `returning` | 3 | 1.03 | 1.14 | 0.97 |
 
 ## What failed
 

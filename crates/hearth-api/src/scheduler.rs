@@ -119,9 +119,6 @@ pub const MAX_FINAL_RUN_COUNT: usize = 6;
 pub struct PollResponse {
     /// An assignment may be repeated until a poll lists its lease. Assignments beyond the slot
     /// count wait on the builder, in order.
-    ///
-    /// One with the lease of an earlier one in this list starts no run. Its task is likely to be the
-    /// machine's next, and the builder may prefetch its inputs. Release 0.2.0 ignores it.
     pub assignments: Vec<Assignment>,
     /// On the wire, the closures of the assignments' tasks are here instead.
     pub closures: EncodedClosures,

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use hearth_api::scheduler::{MAX_FINAL_RUN_COUNT, RunPhase, Task};
+use hearth_api::scheduler::{MAX_FINAL_RUN_COUNT, RunPhase};
 use hearth_core::{BlobRef, Job, Outcome, Resources};
 use hearth_executor::{
     DerivedCache, DerivedTrees, Execution, JobOutcome, Options, Plan, TemporaryTree, VerifiedTree,
@@ -19,7 +19,6 @@ use crate::disk_space::{DiskSpace, Evictable, is_disk_full};
 use crate::input_cache::{CachedInput, InputCache, count_missing_bytes};
 use crate::local_inputs::LocalInputs;
 use crate::reservation::{Reservation, ResourcePool};
-use crate::run::LONG_DOWNLOAD_BYTES;
 use crate::{BuildResult, Content, Executor, Run, RunError};
 
 /// The derived trees may take this fraction of the inputs' limit, in addition to it.
@@ -361,21 +360,6 @@ impl Executor for HostExecutor {
             tracing::warn!(%error, "cannot evict the entries beyond `max_disk_bytes`");
         }
         result
-    }
-
-    /// It takes no space that a run may need: nothing under `max_disk_bytes`, or on a nearly full disk.
-    async fn prefetch_inputs(&self, run: &Run, task: &Arc<Task>) -> Result<(), RunError> {
-        let build_bytes = run.assignment.task.build.resources.disk_bytes;
-        let needed_bytes = LONG_DOWNLOAD_BYTES.saturating_add(build_bytes);
-        if self.0.input_quota.is_some() || !self.0.disk.has_space(needed_bytes)? {
-            return Ok(());
-        }
-        let machine = self.0.clone();
-        let planned_task = task.clone();
-        let list_blobs =
-            move || anyhow::Ok(Plan::new(&planned_task, &machine.derived)?.list_blobs());
-        let blobs = run_blocking(list_blobs).await?;
-        self.0.inputs.prefetch_inputs(run, task, blobs).await
     }
 }
 

@@ -10,7 +10,6 @@ use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt};
-use hearth_api::scheduler::Task;
 use hearth_core::{BlobRef, ClosureNode, OutputRef};
 use hearth_executor::VerifiedTree;
 use hearth_io::fs::ignore_not_found;
@@ -24,7 +23,6 @@ use tempfile::TempDir;
 use tokio::sync::Semaphore;
 
 use crate::disk_space::{Evictable, measure_free_bytes};
-use crate::run::LONG_DOWNLOAD_BYTES;
 use crate::shared_download::share_download;
 use crate::{Run, RunError};
 
@@ -132,8 +130,10 @@ fn get_output_name(node: &ClosureNode) -> OutputRef {
     }
 }
 
-fn list_input_nodes(task: &Task) -> impl Iterator<Item = (BlobRef, &ClosureNode)> {
-    task.closure
+fn list_input_nodes(run: &Run) -> impl Iterator<Item = (BlobRef, &ClosureNode)> {
+    run.assignment
+        .task
+        .closure
         .iter()
         .filter_map(|node| Some((node.content.get_blob()?, &***node)))
 }
@@ -236,7 +236,7 @@ impl InputCache {
     /// Adds to a deduplicated cache, without a download, each input of `run` that another cache of the
     /// same directory has stored.
     pub fn adopt_stored_inputs(&self, run: &Run) {
-        let (blobs, nodes): (Vec<_>, Vec<_>) = list_input_nodes(&run.assignment.task).unzip();
+        let (blobs, nodes): (Vec<_>, Vec<_>) = list_input_nodes(run).unzip();
         for (input, node) in self.pin_inputs(&blobs).iter().zip(nodes) {
             if input.is_missing() && input.get_path().exists() {
                 input.is_fetched.store(true, Relaxed);
@@ -250,7 +250,7 @@ impl InputCache {
         self: &Arc<Self>,
         run: &Run,
     ) -> Result<Vec<Arc<CachedInput>>, RunError> {
-        let (blobs, nodes): (Vec<_>, Vec<_>) = list_input_nodes(&run.assignment.task).unzip();
+        let (blobs, nodes): (Vec<_>, Vec<_>) = list_input_nodes(run).unzip();
         let find_name = |index: usize| Some(get_output_name(nodes[index]));
         run.run_fetch_phase(self.download_inputs(run, &blobs, find_name))
             .await
@@ -262,7 +262,7 @@ impl InputCache {
         run: &Run,
         blobs: Vec<BlobRef>,
     ) -> Result<Vec<Arc<CachedInput>>, RunError> {
-        let nodes: HashMap<_, _> = list_input_nodes(&run.assignment.task).collect();
+        let nodes: HashMap<_, _> = list_input_nodes(run).collect();
         let find_name = |index: usize| Some(get_output_name(nodes.get(&blobs[index])?));
         self.download_inputs(run, &blobs, find_name).await
     }
@@ -284,58 +284,14 @@ impl InputCache {
         if unchecked_inputs.is_empty() {
             return Ok(inputs);
         }
-        let download = self.share_trees(run, unchecked_inputs, names);
+        let awaited_inputs = Arc::from(unchecked_inputs.as_slice());
+        let cache = self.clone();
+        let fetcher = run.get_fetcher().clone();
+        let download = async move { cache.fetch_trees(&fetcher, &unchecked_inputs, names).await };
+        let download = share_download(&run.builder, awaited_inputs, Box::pin(download));
         run.run_download(download, || count_missing_bytes(&inputs))
             .await?;
         Ok(inputs)
-    }
-
-    /// Downloads those of `blobs`, the inputs and sources of `task`, that are missing, unless they exceed
-    /// [`LONG_DOWNLOAD_BYTES`] or the cache's limit. `run` is another task's.
-    pub async fn prefetch_inputs(
-        self: &Arc<Self>,
-        run: &Run,
-        task: &Task,
-        mut blobs: Vec<BlobRef>,
-    ) -> Result<(), RunError> {
-        {
-            let mut inputs = self.inputs.lock();
-            blobs.retain(|blob| inputs.get(blob).is_none_or(|input| input.is_missing()));
-        }
-        let missing_bytes = blobs
-            .iter()
-            .fold(0, |sum, blob| blob.size.saturating_add(sum));
-        if blobs.is_empty() || missing_bytes > LONG_DOWNLOAD_BYTES.min(self.get_max_bytes()) {
-            return Ok(());
-        }
-        blobs.sort_unstable();
-        blobs.dedup();
-        let mut names = vec![None; blobs.len()];
-        for (blob, node) in list_input_nodes(task) {
-            if let Ok(index) = blobs.binary_search(&blob) {
-                names[index] = Some(get_output_name(node));
-            }
-        }
-        let inputs = self.pin_inputs(&blobs);
-        if self.exceeds_limit() {
-            let cache = self.clone();
-            run_blocking(move || cache.evict_inputs()).await?;
-        }
-        self.share_trees(run, inputs, names).await
-    }
-
-    /// Runs [`Self::fetch_trees`] as a download that later runs can claim.
-    async fn share_trees(
-        self: &Arc<Self>,
-        run: &Run,
-        inputs: Vec<Arc<CachedInput>>,
-        names: Vec<Option<OutputRef>>,
-    ) -> Result<(), RunError> {
-        let awaited_inputs = Arc::from(inputs.as_slice());
-        let cache = self.clone();
-        let fetcher = run.get_fetcher().clone();
-        let download = async move { cache.fetch_trees(&fetcher, &inputs, names).await };
-        share_download(&run.builder, awaited_inputs, Box::pin(download)).await
     }
 
     fn pin_base(&self, key: PlacementKey) -> Option<Arc<CachedInput>> {
@@ -773,34 +729,6 @@ mod tests {
             hearth_blob::hash_path(&inputs[0].get_path()).unwrap(),
             blobs[0]
         );
-    }
-
-    #[tokio::test]
-    async fn prefetched_inputs_need_no_source_and_stay_within_the_limits() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path();
-        let source = BlobDirectory::open(path.join("source"), Durability::Unsynced).unwrap();
-        let insert_blob = |index: u8| source.insert_nar(&Tree::from_contents([index]).to_nar());
-        let blobs = Vec::from_iter((0..3).map(|index| insert_blob(index).unwrap()));
-        let router = BlobServer::new(source, 0, Arc::new(())).create_router();
-        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
-        let builder = create_builder(&listener.get_url(), None);
-        tokio::spawn(listener.serve(router, CancellationToken::new()));
-        let max_bytes = 2 * blobs[0].size;
-        let cache = InputCache::open(path.join("inputs"), path.into(), Some(max_bytes));
-        let cache = Arc::new(cache.unwrap());
-        let run = Run::new(builder, create_assignment(0));
-
-        for (range, expected_bytes) in [(0..3, 0), (0..2, max_bytes), (1..3, max_bytes)] {
-            let prefetch = cache.prefetch_inputs(&run, &run.assignment.task, blobs[range].to_vec());
-            prefetch.await.unwrap();
-            assert_eq!(cache.get_total_size(), expected_bytes);
-        }
-        let offline_run = Run::new(create_builder("", None), create_assignment(1));
-        let inputs = cache.fetch_inputs(&offline_run, blobs[1..].to_vec()).await;
-        for (input, blob) in inputs.unwrap().iter().zip(&blobs[1..]) {
-            assert_eq!(hearth_blob::hash_path(&input.get_path()).unwrap(), *blob);
-        }
     }
 
     #[tokio::test]

@@ -9,7 +9,7 @@ use hearth_api::Backoff;
 use hearth_api::closures::ClosureDecoder;
 use hearth_api::scheduler::{
     ActiveRun, Assignment, FinishedRun, LeaseId, MAX_FINISHED_RUN_COUNT, MAX_POLL_RESPONSE_BYTES,
-    POLL_PATH, POLL_WAIT_MS, Poll, PollResponse, REPLICAS_HASH_HEADER, RunPhase, RunResult, Task,
+    POLL_PATH, POLL_WAIT_MS, Poll, PollResponse, REPLICAS_HASH_HEADER, RunPhase, RunResult,
 };
 use hearth_core::{ActionId, Level, Signed};
 use hearth_io::version::{NodeVersion, VERSION_HEADER};
@@ -391,14 +391,9 @@ impl<E: Executor> Poller<E> {
             SHORT_RUN_DELAY
         };
         self.answered_sequence = self.answered_sequence.max(poll.sequence);
-        let assignments = response.assignments.iter();
-        let mut last_tasks = BTreeMap::from_iter(assignments.map(|each| (each.lease, &each.task)));
-        for assignment in &response.assignments {
+        for assignment in response.assignments {
             let is_final = response.final_leases.contains(&assignment.lease);
-            let next_task = last_tasks
-                .remove(&assignment.lease)
-                .filter(|task| !Arc::ptr_eq(task, &assignment.task));
-            self.start_run(assignment.clone(), is_final, next_task.cloned());
+            self.start_run(assignment, is_final);
         }
         for lease in response
             .cancelled_leases
@@ -438,7 +433,7 @@ impl<E: Executor> Poller<E> {
         }
     }
 
-    fn start_run(&mut self, assignment: Assignment, is_final: bool, next_task: Option<Arc<Task>>) {
+    fn start_run(&mut self, assignment: Assignment, is_final: bool) {
         let lease = assignment.lease;
         let level = assignment.task.build.level;
         let max_run_count = MAX_ACTIVE_RUNS_PER_SLOT * self.builder.options.slot_count as usize;
@@ -467,7 +462,6 @@ impl<E: Executor> Poller<E> {
         // A failure at the serial level would make the action local.
         run.is_final = is_final && level == Level::Base;
         run.confirms_outputs = is_final && level == Level::Serial;
-        run.next_task = next_task;
         let action = run.action;
         let cancel = run.cancel.clone();
         let clock = run.clock.clone();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use hearth_api::closures::NodePool;
-use hearth_api::scheduler::{Assignment, Build, RunPhase, RunResult, Task};
+use hearth_api::scheduler::{Assignment, Build, RunPhase, RunResult};
 use hearth_core::{ActionId, BlobId};
 use hearth_executor::LocalBuildFailure;
 use hearth_io::CancellationToken;
@@ -17,28 +17,16 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::Instant;
 
-use crate::control::Suspension;
 use crate::{BuildResult, Builder, Publisher};
 
 /// A download is long if it has taken this long and still lacks that many bytes. A smaller one is slow
 /// because of its sources, whose load another run would only raise.
 const LONG_DOWNLOAD_DURATION: Duration = Duration::from_secs(10);
-pub(crate) const LONG_DOWNLOAD_BYTES: u64 = 64 << 20;
-/// A run's download that has taken this long stops the machine's prefetches.
-const SLOW_DOWNLOAD_DURATION: Duration = Duration::from_secs(1);
+const LONG_DOWNLOAD_BYTES: u64 = 64 << 20;
 
 /// Turns an assignment into a build result. The builder drops the future to cancel it.
 pub trait Executor: Send + Sync + 'static {
     fn execute(&self, run: &Run) -> impl Future<Output = Result<BuildResult, RunError>> + Send;
-
-    /// Downloads inputs of `task` while `run` builds. An error only leaves them to the run of `task`.
-    fn prefetch_inputs(
-        &self,
-        _run: &Run,
-        _task: &Arc<Task>,
-    ) -> impl Future<Output = Result<(), RunError>> + Send {
-        async { Ok(()) }
-    }
 
     /// Returns the pool of closure nodes, if several builders run in this process.
     fn get_node_pool(&self) -> Option<NodePool> {
@@ -125,22 +113,6 @@ impl BuildClock {
     }
 }
 
-/// Counts in [`Builder`]'s `slow_download_count` until it is dropped.
-struct SlowDownload<'a>(&'a watch::Sender<usize>);
-
-impl<'a> SlowDownload<'a> {
-    fn new(count: &'a watch::Sender<usize>) -> Self {
-        count.send_modify(|count| *count += 1);
-        Self(count)
-    }
-}
-
-impl Drop for SlowDownload<'_> {
-    fn drop(&mut self) {
-        self.0.send_modify(|count| *count -= 1);
-    }
-}
-
 pub struct Run {
     /// Computed by this builder from the assignment.
     pub action: ActionId,
@@ -154,8 +126,6 @@ pub struct Run {
     pub(crate) is_final: bool,
     /// Whether the job is run until two of its runs have equal outputs.
     pub(crate) confirms_outputs: bool,
-    /// The task that the scheduler expects to follow on this machine.
-    pub(crate) next_task: Option<Arc<Task>>,
     slot: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
@@ -176,7 +146,6 @@ impl Run {
             clock: BuildClock::default(),
             is_final: false,
             confirms_outputs: false,
-            next_task: None,
             slot: Mutex::default(),
         }
     }
@@ -212,14 +181,7 @@ impl Run {
         download: impl Future<Output = Result<T, RunError>>,
         count_missing_bytes: impl Fn() -> u64,
     ) -> Result<T, RunError> {
-        let mut download = pin!(async {
-            let mut download = pin!(download);
-            if let Ok(result) = tokio::time::timeout(SLOW_DOWNLOAD_DURATION, &mut download).await {
-                return result;
-            }
-            let _guard = SlowDownload::new(&self.builder.slow_download_count);
-            download.await
-        });
+        let mut download = pin!(download);
         let wait_until_long = async {
             loop {
                 tokio::time::sleep(LONG_DOWNLOAD_DURATION).await;
@@ -265,33 +227,6 @@ impl Run {
         *self.slot.lock() = slot;
     }
 
-    /// Prefetches the inputs of `next_task` once the build has started, so a slot never has two downloads.
-    async fn prefetch_next_task(&self, executor: &impl Executor) {
-        let Some(task) = &self.next_task else {
-            return;
-        };
-        let caches = &self.builder.fetcher.list;
-        let busy_count = caches.get_busy_count();
-        let _ = self.clock.0.subscribe().wait_for(Option::is_some).await;
-        // With busy caches or under a rate limit, an unused download delays the others.
-        if caches.get_busy_count() != busy_count
-            || self.builder.http.get_max_download_rate().is_some()
-            || *self.builder.suspension.borrow() != Suspension::default()
-        {
-            return;
-        }
-        let mut slow_counts = self.builder.slow_download_count.subscribe();
-        let wait_until_slow = slow_counts.wait_for(|count| *count > 0).map(drop);
-        let prefetch = AssertUnwindSafe(executor.prefetch_inputs(self, task)).catch_unwind();
-        tokio::select! {
-            biased;
-            () = wait_until_slow => {}
-            result = prefetch => if let Ok(Err(error)) = result {
-                tracing::debug!(package = %task.build.recipe.name, %error, "a prefetch failed");
-            }
-        }
-    }
-
     pub fn get_fetcher(&self) -> &VolunteerFetcher {
         &self.builder.fetcher
     }
@@ -315,14 +250,9 @@ impl Run {
             }
             self.run_fetch_phase(self.acquire_slot(slots)).await;
             // A recipe that exposes a bug must not stop every builder that is drawn for it.
-            let execute = AssertUnwindSafe(executor.execute(&self)).catch_unwind();
-            let prefetch = self.prefetch_next_task(executor);
-            // `execute` must start its fetch phase before `prefetch` reads the clock.
-            let result = tokio::select! {
-                biased;
-                result = execute => result,
-                result = prefetch.then(|()| std::future::pending()) => result,
-            };
+            let result = AssertUnwindSafe(executor.execute(&self))
+                .catch_unwind()
+                .await;
             result.unwrap_or_else(|_| Err(anyhow::anyhow!("the executor panicked").into()))
         };
         let timeout = Duration::from_millis(self.assignment.timeout_ms);
@@ -473,67 +403,6 @@ mod tests {
             tokio::time::timeout(Duration::from_secs(83), runs)
                 .await
                 .unwrap();
-        }
-    }
-
-    /// Downloads for the lease id's seconds, builds for 30 s, and notes when prefetches start and end.
-    #[derive(Default)]
-    struct PrefetchingExecutor(Mutex<Vec<(Instant, tokio::sync::oneshot::Receiver<()>)>>);
-
-    impl Executor for PrefetchingExecutor {
-        async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
-            let executor = DownloadingExecutor {
-                download_seconds: run.assignment.lease.0,
-                missing_bytes: 0,
-            };
-            executor.execute(run).await
-        }
-
-        async fn prefetch_inputs(&self, _: &Run, _: &Arc<Task>) -> Result<(), RunError> {
-            let (_sender, receiver) = tokio::sync::oneshot::channel();
-            self.0.lock().push((Instant::now(), receiver));
-            std::future::pending().await
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_prefetch_runs_only_during_the_build_and_beside_no_slow_download() {
-        for (other_start, other_seconds, expected) in
-            [(10, 0, Some((5, 35))), (10, 3, Some((5, 11))), (0, 8, None)]
-        {
-            let builder = create_builder("", None);
-            let executor = PrefetchingExecutor::default();
-            let slots = Arc::new(Semaphore::new(2));
-            let start = Instant::now();
-            let mut run = Run::new(builder.clone(), create_assignment(5));
-            run.next_task = Some(create_assignment(0).task);
-            let other_run = tokio::time::sleep(Duration::from_secs(other_start)).then(|()| {
-                Run::new(builder.clone(), create_assignment(other_seconds))
-                    .complete(&executor, slots.clone())
-            });
-            let time_prefetch = async {
-                tokio::time::sleep(Duration::from_secs(9)).await;
-                let (started_at, end) = executor.0.lock().pop()?;
-                let _ = end.await;
-                Some(((started_at - start).as_secs(), start.elapsed().as_secs()))
-            };
-            let run = run.complete(&executor, slots.clone());
-            assert_eq!(tokio::join!(run, other_run, time_prefetch).2, expected);
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_run_that_has_met_a_busy_cache_prefetches_nothing() {
-        let builder = create_builder("", None);
-        for (is_busy, expected_count) in [(true, 0), (false, 1)] {
-            let executor = PrefetchingExecutor::default();
-            let mut run = Run::new(builder.clone(), create_assignment(5));
-            run.next_task = Some(create_assignment(0).task);
-            let respond = tokio::time::sleep(Duration::from_secs(1))
-                .map(|()| is_busy.then(|| builder.fetcher.list.record_busy_response()));
-            let slots = Arc::new(Semaphore::new(1));
-            tokio::join!(run.complete(&executor, slots), respond);
-            assert_eq!(executor.0.lock().len(), expected_count);
         }
     }
 

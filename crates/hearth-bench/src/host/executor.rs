@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use foldhash::{HashMap, HashSet};
 use hearth_api::closures::NodePool;
-use hearth_api::scheduler::{Build, Task};
+use hearth_api::scheduler::Build;
 use hearth_builder::{BuildResult, CachedInput, Executor, InputCache, Run, RunError};
 use hearth_core::{ActionId, BlobRef, ClosureId, Content, OutputName};
 use hearth_executor::synthetic::{SyntheticInput, compute_interface};
@@ -270,14 +270,6 @@ impl ScriptedExecutor {
 impl Executor for ScriptedExecutor {
     fn get_node_pool(&self) -> Option<NodePool> {
         Some(self.host.node_pool.clone())
-    }
-
-    async fn prefetch_inputs(&self, run: &Run, task: &Arc<Task>) -> Result<(), RunError> {
-        if self.host.shares_setup_inputs && !self.host.state.borrow().is_setup_complete {
-            return Ok(());
-        }
-        let blobs = task.list_input_blobs().collect();
-        self.cache.prefetch_inputs(run, task, blobs).await
     }
 
     async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {

@@ -84,8 +84,6 @@ pub struct Shared {
     pub(crate) list_offer: watch::Sender<Option<ListOffer>>,
     /// One permit for each run that has freed its slot during a download, and as many as slots.
     pub(crate) long_downloads: Semaphore,
-    /// The number of runs whose download is slow. No prefetch shares the link with one.
-    pub(crate) slow_download_count: watch::Sender<usize>,
     pub(crate) outbox: Option<Outbox>,
     pub(crate) outputs: OutputStore,
     pub(crate) metrics: Metrics,
@@ -169,7 +167,6 @@ impl Builder {
             ),
             list_offer: watch::Sender::default(),
             long_downloads: Semaphore::new(options.slot_count as usize),
-            slow_download_count: watch::Sender::default(),
             outbox: get_directory("outbox")
                 .as_deref()
                 .map(Outbox::open)

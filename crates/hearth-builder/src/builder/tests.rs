@@ -366,41 +366,18 @@ async fn polls_list_a_finished_run_until_the_log_has_its_record() {
     assert!(!node.records.lock().is_empty());
 }
 
-/// Records the version of each task that it runs, and of each that it prefetches.
+/// Records the version of each task that it runs.
 #[derive(Default)]
 struct RecordingExecutor {
     run_versions: Mutex<Vec<String>>,
-    prefetch_versions: Mutex<Vec<String>>,
 }
 
 impl Executor for RecordingExecutor {
     async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
         let version = &run.assignment.task.build.recipe.version;
         self.run_versions.lock().push(version.to_string());
-        wait_until(|| !self.prefetch_versions.lock().is_empty()).await;
         Ok(BuildResult::from_failure_log(Vec::new()))
     }
-
-    async fn prefetch_inputs(&self, _: &Run, task: &Arc<Task>) -> Result<(), RunError> {
-        let version = &task.build.recipe.version;
-        self.prefetch_versions.lock().push(version.to_string());
-        panic!("a prefetch must not end the run");
-    }
-}
-
-#[tokio::test]
-async fn an_assignment_with_a_repeated_lease_is_prefetched_and_not_run() {
-    let (node, url) = MockNode::start();
-    let mut next = create_assignment(1);
-    Arc::make_mut(&mut Arc::make_mut(&mut next.task).build.recipe).version = "2".into();
-    *node.assignments.lock() = vec![create_assignment(1), next, create_assignment(2)];
-    let builder = create_builder(&url, None);
-    let executor = Arc::new(RecordingExecutor::default());
-    let running = executor.clone();
-    tokio::spawn(async move { builder.run(running, CancellationToken::new()).await });
-    wait_until(|| executor.run_versions.lock().len() == 2 && !node.records.lock().is_empty()).await;
-    assert_eq!(*executor.run_versions.lock(), ["1", "1"]);
-    assert_eq!(*executor.prefetch_versions.lock(), ["2"]);
 }
 
 #[tokio::test]

@@ -92,7 +92,6 @@ pub(super) fn reconcile_leases(
             expected_ms: 0.0,
             undelivered: None,
             is_final: false,
-            next_task: None,
             is_cancelled: operator.leased_jobs.contains_key(&job),
         };
         update_phase(&mut lease, run);

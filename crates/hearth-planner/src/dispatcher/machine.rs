@@ -39,8 +39,6 @@ pub(super) struct Lease {
     /// A cancelled lease holds its slot until the builder stops listing it.
     pub is_cancelled: bool,
     pub is_final: bool,
-    /// The task whose inputs the machine may fetch during the build, until a response has carried it.
-    pub next_task: Option<Arc<Task>>,
 }
 
 #[derive(Debug)]
@@ -160,29 +158,6 @@ impl Machine {
                     });
                 }
                 _ => {}
-            }
-        }
-        // Prefetches use only what the assignments leave of each limit.
-        for index in 0..response.assignments.len() {
-            let Assignment {
-                lease, timeout_ms, ..
-            } = response.assignments[index];
-            let own = self.leases.iter_mut().find(|each| each.id == lease);
-            let Some(task) = own.and_then(|each| each.next_task.take()) else {
-                continue;
-            };
-            node_count += task.closure.len();
-            recipe_bytes += compute_recipe_bytes(&task);
-            task_bytes += compute_task_bytes(&task);
-            if node_count <= MAX_RESPONSE_NODE_COUNT
-                && recipe_bytes <= MAX_RESPONSE_RECIPE_BYTES
-                && task_bytes <= MAX_TASK_BYTES
-            {
-                response.assignments.push(Assignment {
-                    lease,
-                    timeout_ms,
-                    task,
-                });
             }
         }
         response

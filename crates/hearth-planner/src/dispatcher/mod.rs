@@ -5,7 +5,6 @@ mod failures;
 mod leases;
 mod machine;
 mod placement;
-mod prefetch;
 mod queue;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -18,8 +17,7 @@ use hearth_core::{KeyIndex, OperatorId};
 use self::failures::{FAILURE_LIFETIME_MS, Failures};
 use self::leases::reconcile_leases;
 use self::machine::{Lease, Machine, OFFLINE_TIMEOUT_MS};
-use self::placement::{RecentBlobs, list_largest_inputs};
-use self::prefetch::{assign_prefetch, choose_run};
+use self::placement::{RecentBlobs, choose_machine, list_largest_inputs};
 use self::queue::{Queue, QueuedRun};
 use crate::Millis;
 use crate::local_copies::LocalCopies;
@@ -222,7 +220,6 @@ impl Dispatcher {
                             deadline: now.saturating_add(ticket.deadline_ms),
                             ticket,
                             is_final: false,
-                            prefetch: None,
                         });
                     }
                 }
@@ -390,7 +387,9 @@ impl Dispatcher {
         if state.queue.is_empty() || state.idle_machines.is_empty() {
             return None;
         }
-        let (job, key) = choose_run(now, &self.machines, state)?;
+        let (job, key) = state.queue.find_first(LOOKAHEAD_COUNT, |index, run| {
+            choose_machine(now, &self.machines, state, run, index)
+        })?;
         let run = state.queue.remove(&job)?;
         let machine = self.machines.get_mut(&key)?;
         machine
@@ -398,7 +397,7 @@ impl Dispatcher {
             .extend(run.largest_inputs.iter().copied());
         self.next_lease_id = self.next_lease_id.wrapping_add(1);
         self.granted_lease_count += 1;
-        let mut lease = Lease {
+        let lease = Lease {
             id: LeaseId(self.next_lease_id),
             job,
             started_at: now,
@@ -414,10 +413,7 @@ impl Dispatcher {
             undelivered: Some((run.task, run.ticket.timeout_ms)),
             is_cancelled: false,
             is_final: run.is_final,
-            next_task: None,
         };
-        let next_run = assign_prefetch(now, (key, &*machine), state, &lease);
-        lease.next_task = next_run.map(|run| run.task.clone());
         self.unreported_machines.insert(key);
         machine.leases.push(lease);
         machine.has_news = true;

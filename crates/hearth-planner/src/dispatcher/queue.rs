@@ -6,7 +6,6 @@ use std::sync::Arc;
 use hearth_api::scheduler::Task;
 use hearth_core::BlobRef;
 
-use super::prefetch::Prefetch;
 use crate::protocol::{Class, JobId, LocalInput, Ticket};
 
 /// The class, the rank and the order of arrival.
@@ -24,7 +23,6 @@ pub(super) struct QueuedRun {
     pub deadline: crate::Millis,
     /// See [`crate::protocol::Order::MarkFinal`].
     pub is_final: bool,
-    pub prefetch: Option<Prefetch>,
 }
 
 /// Runs are grouped by their requirements, so those that no idle machine can take hide no other.
@@ -33,8 +31,6 @@ pub(super) struct Queue {
     groups: Vec<BTreeMap<QueueKey, QueuedRun>>,
     positions: HashMap<JobId, (usize, QueueKey)>,
     arrival_count: u64,
-    /// The sum of the tickets' `work_ms`.
-    work_ms: u128,
 }
 
 impl Queue {
@@ -56,7 +52,6 @@ impl Queue {
                 self.groups.len() - 1
             });
         self.arrival_count += 1;
-        self.work_ms += u128::from(run.ticket.work_ms);
         let key = (run.ticket.class, run.ticket.rank, self.arrival_count);
         self.positions.insert(run.job, (index, key));
         self.groups[index].insert(key, run);
@@ -64,19 +59,7 @@ impl Queue {
 
     pub(super) fn remove(&mut self, job: &JobId) -> Option<QueuedRun> {
         let (index, key) = self.positions.remove(job)?;
-        let run = self.groups[index].remove(&key)?;
-        self.work_ms -= u128::from(run.ticket.work_ms);
-        Some(run)
-    }
-
-    pub(super) fn get_run_mut(&mut self, job: &JobId) -> Option<&mut QueuedRun> {
-        let &(index, key) = self.positions.get(job)?;
-        self.groups[index].get_mut(&key)
-    }
-
-    /// Returns the expected duration of all runs on one slot of speed 1.
-    pub(super) fn get_work_ms(&self) -> f32 {
-        self.work_ms as f32
+        self.groups[index].remove(&key)
     }
 
     pub(super) fn mark_final(&mut self, job: &JobId) {

@@ -232,50 +232,6 @@ fn a_run_preempts_on_the_machine_that_its_dispatcher_prefers_after_a_failover() 
     network.wait_for_status("stable", "program", Installable, 300_000);
 }
 
-fn publish_programs(network: &mut Network, count: usize) {
-    let packages = (0..count).map(|index| create_package(&format!("program-{index}"), &[]));
-    network.publish("stable", packages);
-}
-
-#[test]
-fn most_prefetched_runs_start_on_the_machine_that_prefetched_them() {
-    let operators = [0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2];
-    let mut network = Network::with_builders(&operators, |index, _| {
-        Script::with_build_ms(1_800 + 100 * (index as u64 % 4))
-    });
-    publish_programs(&mut network, 200);
-    network.wait_until_idle(120_000);
-    assert_eq!(network.started_runs.len(), 600);
-    let prefetches = network.prefetches.iter();
-    let hit_count = prefetches
-        .filter(|each| network.started_runs.contains(each))
-        .count();
-    let prefetch_count = network.prefetches.len();
-    assert!(
-        hit_count > 200 && 10 * hit_count > 8 * prefetch_count,
-        "{hit_count} of {prefetch_count} prefetches were used"
-    );
-}
-
-#[test]
-fn a_run_does_not_wait_for_a_hung_machine_that_prefetched_it() {
-    let mut run_count = 0;
-    let mut network = Network::with_builders(&[0, 0, 1, 1, 2, 2], move |index, _| {
-        run_count += usize::from(index == 0);
-        if index == 0 && run_count == 10 {
-            Script::with_ending(Ending::Hang)
-        } else {
-            Script::with_build_ms(2_000)
-        }
-    });
-    publish_programs(&mut network, 100);
-    network.advance(21_000);
-    let mut prefetches = network.prefetches.iter();
-    let (_, task) = prefetches.rfind(|each| each.0 == 0).unwrap().clone();
-    network.advance(8_000);
-    assert!(network.started_runs.contains(&(1, task)));
-}
-
 #[test]
 fn runs_that_need_a_paused_machine_block_no_admission() {
     let mut network = Network::new(6, |_, _| Script::QUICK);

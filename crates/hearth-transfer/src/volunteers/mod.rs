@@ -83,7 +83,6 @@ pub struct VolunteerList {
     http: HttpClient,
     request_count: Arc<AtomicU32>,
     duplicate_permits: Arc<Semaphore>,
-    busy_count: Arc<AtomicU32>,
 }
 
 impl VolunteerList {
@@ -95,18 +94,7 @@ impl VolunteerList {
             http,
             request_count: Arc::default(),
             duplicate_permits: Arc::new(Semaphore::new(MAX_DUPLICATE_FILL_COUNT)),
-            busy_count: Arc::default(),
         }
-    }
-
-    /// Notes that a cache has answered one of this machine's downloads with 429.
-    pub fn record_busy_response(&self) {
-        self.busy_count.fetch_add(1, Relaxed);
-    }
-
-    /// Returns the wrapping number of calls of [`Self::record_busy_response`].
-    pub fn get_busy_count(&self) -> u32 {
-        self.busy_count.load(Relaxed)
     }
 
     /// Makes downloads wait briefly for [`Self::set_entries`] if the list is empty. A machine that has just

@@ -15,9 +15,7 @@ use tokio::time::Instant;
 
 use super::attempt::CacheClient;
 use super::health::{Availability, ProbeTarget};
-use super::{
-    CacheSet, PlacedJob, ReaderRole, VolunteerFetcher, VolunteerList, compute_fill_timeout,
-};
+use super::{CacheSet, PlacedJob, ReaderRole, VolunteerFetcher, compute_fill_timeout};
 use crate::batch::{MAX_BATCH_BYTES, MAX_BATCH_LENGTH};
 use crate::cache_order::CONGESTED_CACHE_COUNT;
 use crate::planner::is_batchable;
@@ -111,7 +109,6 @@ struct Request {
 /// One call of [`VolunteerFetcher::fetch_many`].
 pub(super) struct Session<'a> {
     client: CacheClient,
-    list: &'a VolunteerList,
     caches: &'a CacheSet,
     /// Up to [`MAX_CONCURRENCY`].
     concurrency: usize,
@@ -131,7 +128,6 @@ impl<'a> Session<'a> {
                 request_count: fetcher.list.request_count.clone(),
                 unreported_bytes: fetcher.fallback.engine.unreported_bytes.clone(),
             },
-            list: &fetcher.list,
             caches,
             concurrency: MAX_CONCURRENCY,
             duplicate_permits: &fetcher.list.duplicate_permits,
@@ -233,9 +229,6 @@ impl<'a> Session<'a> {
                     }
                     Some(Err(failure)) => {
                         state.record_failure(&failure);
-                        if failure == Failure::Busy {
-                            self.list.record_busy_response();
-                        }
                         if download.last_attempt == Some(LastAttempt::PausedCache)
                             && failure.is_deferral()
                         {
