@@ -9,7 +9,8 @@ use hearth_core::{BlobRef, Job, Outcome, Resources};
 use hearth_executor::{
     DerivedCache, DerivedTrees, Execution, JobOutcome, Options, Plan, TemporaryTree, VerifiedTree,
 };
-use hearth_io::{CancellationToken, remove_tree};
+use hearth_io::CancellationToken;
+use hearth_io::tree::remove_abandoned_tree;
 use hearth_mirror::cache::VolunteerCache;
 use hearth_sandbox::{Console, Limits};
 use hearth_transfer::run_blocking;
@@ -83,7 +84,7 @@ impl HostExecutor {
         limits: Limits,
     ) -> std::io::Result<Self> {
         let scratch_directory = data_directory.join("scratch");
-        remove_tree(&scratch_directory)?;
+        remove_abandoned_tree(&scratch_directory)?;
         fs_err::create_dir_all(&scratch_directory)?;
         let inputs = InputCache::open(
             data_directory.join("inputs"),

@@ -5,10 +5,14 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{self, AtFlags, CWD, Dir, FileType, Mode, OFlags, Stat};
 
 use crate::fs::ignore_not_found;
+
+const ABANDONED_TREE_TIMEOUT: Duration = Duration::from_secs(30);
+const REMOVAL_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Removes a file, symlink or directory whatever its modes. An absent path is not an error.
 pub fn remove_tree(path: &Path) -> io::Result<()> {
@@ -24,6 +28,22 @@ pub fn remove_tree(path: &Path) -> io::Result<()> {
         let message = format!("cannot remove {}: {error}", path.display());
         io::Error::new(error.kind(), message)
     })
+}
+
+/// [`remove_tree`] for a tree in which the children of a killed process may still create files. It blocks.
+pub fn remove_abandoned_tree(path: &Path) -> io::Result<()> {
+    let deadline = Instant::now() + ABANDONED_TREE_TIMEOUT;
+    loop {
+        match remove_tree(path) {
+            Err(error)
+                if error.kind() == io::ErrorKind::DirectoryNotEmpty
+                    && Instant::now() < deadline =>
+            {
+                std::thread::sleep(REMOVAL_RETRY_DELAY);
+            }
+            result => return result,
+        }
+    }
 }
 
 pub fn is_directory(status: &Stat) -> bool {
@@ -110,4 +130,23 @@ fn open_parent(directory: BorrowedFd<'_>, expected: &Stat) -> io::Result<OwnedFd
         ));
     }
     Ok(parent)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_abandoned_tree_is_removed_once_its_last_writer_ends() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("scratch");
+        std::fs::create_dir(&path).unwrap();
+        let create_file = |index: u32| std::fs::write(path.join(index.to_string()), "");
+        (0..1000).try_for_each(create_file).unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| (1000..20_000).try_for_each(create_file));
+            remove_abandoned_tree(&path).unwrap();
+        });
+        assert!(!path.exists());
+    }
 }
