@@ -62,6 +62,7 @@ Versions 2 to 4 have these defects:
 - A replaced file is known by the spelling of its path, and an edit under `make -j` stalls the build while the file is hashed.
 - The stub counts toward `RLIMIT_AS`, and a program that unmaps its vDSO crashes.
 - `getrandom` returns no short count, and a random device rejects `pread` and `sendfile`.
+- The outputs of one input appear on different devices. `removexattr` and `name_to_handle_at` reach the host's file system.
 - A calibration loop needs 33 readings before the clock runs at the real rate.
 
 Versions 2 and 3 also have these:

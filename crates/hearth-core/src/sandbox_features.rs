@@ -103,5 +103,9 @@ define_features! {
         has_offset_stub,
         /// A loop whose rounds grow by a constant factor gets the real rate of the clock after few readings.
         detects_calibration_loops,
+        /// The outputs of one input appear on one device.
+        merges_inputs_on_one_device,
+        /// The removal of an extended attribute and `name_to_handle_at` fail on every file system.
+        rejects_file_handles,
     }
 }

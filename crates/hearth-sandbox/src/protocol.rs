@@ -25,6 +25,7 @@ pub(crate) const SANDBOX_DIRECTORIES: [&str; 6] = ["build", "dev", "pkg", "proc"
 /// Other subdirectories of the scratch directory.
 pub(crate) const OUTPUT_DIRECTORY: &str = "output";
 pub(crate) const ROOT_DIRECTORY: &str = "root";
+pub(crate) const MERGED_DIRECTORY: &str = "merged";
 pub(crate) const OVERLAY_DIRECTORY: &str = "overlay";
 pub(crate) const OVERLAY_WORK_DIRECTORY: &str = "overlay-work";
 pub(crate) const WRITEBACK_DIRECTORY: &str = "writeback";

@@ -53,3 +53,23 @@ event loop. Neither was built.
 The build of Debian's `fasm` runs one. The filter refuses the i386 call table, so the program crashes, and the log now names it. Admitting that table would expose the kernel's
 compatibility layer to every recipe. It also has `socketcall`, whose arguments are in memory, where the filter cannot check the address family; glibc's i386 port uses it for sockets.
 A sealed build would further need a second stub and a second layout of every emulated structure. It was not built.
+
+## A build cannot write to `/proc/self`
+
+`sandbox/process_memory_file_is_read_only`. A mount is read-only as a whole, and the entries of future processes cannot be covered. With a writable `/proc`, a build of an unprivileged
+builder could lower its `oom_score_adj`, and the kernel would no longer end it before the operator's programs. The supervisor would have to open `mem` and `comm` itself and pass the
+descriptor, which was not built.
+
+## A build that exhausts inotify itself is void
+
+`sandbox/own_inotify_exhaustion_voids_build`. The count at which it fails is the host's, so signing the result would sign the host's limit. A fixed limit in the build's user namespace would have to be
+well below the default of 128 instances, which all builds of a machine share, and would fail builds that work today.
+
+## Smaller gaps
+
+| Test | Cause |
+|---|---|
+| `outside_kill_voids_the_run_after_the_deletion_of_a_kill_timer` | The tracer sees no `timer_delete`, and not the clock of a timer. |
+| `deleted_file_that_only_a_socket_holds_counts_toward_the_disk_limit` | A descriptor in a socket's queue is in no process's table. |
+| `ignored_signal_does_not_shorten_a_receive_with_a_control_buffer` | The kernel has overwritten `msg_controllen` when the tracer would repeat the call. |
+| `data_file_of_a_build_dependency_is_a_need_of_a_program` | Correct programs name such files too, as in assertion messages. |

@@ -6,6 +6,6 @@
 
 **Cause.** The disk meter held a descriptor for each level, so each sample enforced the limit of 2,560 levels.
 
-**Fix.** Below 256 levels the meter closes the parent, and returns to it through `..` and its offset. So it measures a tree of any depth, and only the scan after the build enforces the limit. Skipping the deep part was rejected, because files there would evade `disk_bytes`.
+**Fix.** Beyond 256 levels the meter closes the parent, and returns to it through `..` and its offset. So it measures a tree of any depth, and only the scan after the build enforces the limit. Skipping the deep part was rejected, because files there would evade `disk_bytes`.
 
 **Tests.** `sandbox/temporary_deep_tree_fails_by_chance`, and `temporary_deep_tree_is_allowed_and_measured`.

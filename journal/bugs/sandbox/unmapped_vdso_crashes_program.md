@@ -6,6 +6,6 @@
 
 **Cause.** The stub and its trampolines are in that mapping.
 
-**Fix.** From version 5, the filter traps each `munmap` of the vDSO's length, and the supervisor answers one at its address without running it. Trapping every `munmap` would add a stop to each program's start. A larger range that includes the vDSO still removes the stub.
+**Fix.** From version 5, the filter traps each `munmap` of the vDSO's length, and the supervisor answers one at its address without running it. Trapping every `munmap` would add a stop to each program's start. A larger range that includes the vDSO still removes the stub. `valgrind --tool=none ls` now runs sealed.
 
 **Tests.** `sandbox/unmapped_vdso_crashes_program`, and `random_calls_and_removal_of_the_vdso_work_as_on_linux`.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X4, X1 (docs/sealing.md: "A sealed build computes what it would on an ordinary Linux machine"; docs/recipes.md: /pkg/NAME is a dependency).
 # Trigger: a recipe depends on two outputs of one package, and copies it with `cp -ax`; `find -xdev`, `rsync -x` and
 # `tar --one-file-system` act alike. The outputs are merged in a tmpfs with a bind mount for each entry, so their devices differ.

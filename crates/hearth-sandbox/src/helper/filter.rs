@@ -1,5 +1,8 @@
 //! The seccomp filter: calls that no build may make, and calls that a sealed build's supervisor sees.
 
+#[cfg(test)]
+mod tests;
+
 use std::io;
 
 use hearth_core::SandboxProfile;
@@ -60,6 +63,13 @@ const UNSUPPORTED_CALLS: &[c_long] = &[
     libc::SYS_listxattr,
     libc::SYS_llistxattr,
     libc::SYS_flistxattr,
+];
+/// The same, from version 5.
+const FILE_HANDLE_CALLS: &[c_long] = &[
+    libc::SYS_name_to_handle_at,
+    libc::SYS_removexattr,
+    libc::SYS_lremovexattr,
+    libc::SYS_fremovexattr,
 ];
 /// The `ioctl` requests that allocate, share or list a file's extents, for the same reasons.
 const UNSUPPORTED_REQUESTS: [u32; 9] = [
@@ -141,6 +151,9 @@ pub(super) fn compile_filter(profile: &SandboxProfile) -> Vec<sock_filter> {
     }
     filter.add_unconditional(UNAVAILABLE_CALLS, fail_with(ENOSYS));
     filter.add_unconditional(UNSUPPORTED_CALLS, fail_with(EOPNOTSUPP));
+    if features.rejects_file_handles {
+        filter.add_unconditional(FILE_HANDLE_CALLS, fail_with(EOPNOTSUPP));
+    }
     // The host's supplementary groups cannot be dropped without privileges, so report none.
     filter.add_unconditional(&[libc::SYS_getgroups], fail_with(0));
     // The operator's limit on CPUs may rest on the affinity.

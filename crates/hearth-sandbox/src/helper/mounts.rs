@@ -11,7 +11,8 @@ use libc::{MOUNT_ATTR_NODEV, MOUNT_ATTR_NOSUID, MOUNT_ATTR_RDONLY};
 use rustix::mount::{MountFlags, mount};
 
 use super::namespaces::{
-    bind_mount, clone_mount, expose_merged, expose_path, mount_tmpfs, restrict_mounts, switch_root,
+    bind_mount, clone_mount, expose_merged, expose_merged_on, expose_path, mount_tmpfs,
+    restrict_mounts, switch_root,
 };
 use super::overlay::{WritableOverlay, mount_read_only_overlay};
 use super::procfs::mount_procfs;
@@ -75,7 +76,17 @@ pub(super) fn mount_root(request: &Request) -> io::Result<SupervisorMounts> {
     }
     for (directory, mounts) in [("pkg", &request.inputs), ("src", &request.sources)] {
         for (name, trees) in mounts {
-            expose_merged(&convert_paths(trees), &Path::new(directory).join(name))?;
+            let target = Path::new(directory).join(name);
+            let storage = request
+                .profile
+                .get_features()
+                .merges_inputs_on_one_device
+                .then(|| {
+                    scratch_directory
+                        .join(protocol::MERGED_DIRECTORY)
+                        .join(&target)
+                });
+            expose_merged_on(&convert_paths(trees), &target, storage.as_deref())?;
         }
     }
     expose_root_entries(&convert_paths(&request.root))?;

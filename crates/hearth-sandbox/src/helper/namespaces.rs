@@ -73,12 +73,26 @@ pub(super) fn expose_path(source: &Path, target: &Path) -> io::Result<()> {
 /// Makes the union of `sources` appear at the new path `target`. Directories are merged, and
 /// otherwise the first source wins. Unlike overlayfs, this has no limit of 500 layers.
 pub(super) fn expose_merged(sources: &[PathBuf], target: &Path) -> io::Result<()> {
+    expose_merged_on(sources, target, None)
+}
+
+/// Like [`expose_merged`], but the merged directories are in the new host directory `storage`. On the file
+/// system of `sources`, it gives the whole union one device number.
+pub(super) fn expose_merged_on(
+    sources: &[PathBuf],
+    target: &Path,
+    storage: Option<&Path>,
+) -> io::Result<()> {
     if let [first, others @ ..] = sources
         && (others.is_empty() || !fs_err::symlink_metadata(first)?.is_dir())
     {
         return expose_path(first, target);
     }
     fs_err::create_dir(target)?;
+    if let Some(storage) = storage {
+        fs_err::create_dir_all(storage)?;
+        bind_mount(storage, target)?;
+    }
     for (name, children) in group_children(sources)? {
         expose_merged(&children, &target.join(name))?;
     }

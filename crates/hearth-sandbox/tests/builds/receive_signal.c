@@ -6,6 +6,7 @@
 #include <sys/ptrace.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
 int main(int argument_count, char **arguments) {
@@ -29,6 +30,12 @@ int main(int argument_count, char **arguments) {
     ptrace(PTRACE_TRACEME, 0, 0, 0);
     if (!strcmp(mode, "traced-delivery")) sigprocmask(SIG_UNBLOCK, &signals, 0), write(1, "ready\n", 6), pause();
     if (fork()) return wait(0) < 0;
+  }
+  if (!strcmp(mode, "deleted-timer")) {
+    timer_t timer;
+    timer_create(CLOCK_PROCESS_CPUTIME_ID, &(struct sigevent){.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGKILL}, &timer);
+    timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 500000000}, 0);
+    timer_delete(timer), sleep(1);
   }
   pthread_t thread;
   if (!strcmp(mode, "threaded")) pthread_create(&thread, 0, (void *)pause, 0);

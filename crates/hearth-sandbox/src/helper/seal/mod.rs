@@ -43,7 +43,7 @@ mod signals;
 mod socket_errors;
 mod socket_timeouts;
 mod stop_priority;
-mod stub;
+pub(super) mod stub;
 mod substitute;
 mod timed_calls;
 mod timestamps;

@@ -132,7 +132,7 @@ pub(super) struct Step {
 
 /// Selects the stub's handler. 0 stands for a call that it leaves to the filter.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum CallClass {
+pub(in crate::helper) enum CallClass {
     Stat = 1,
     StatAt,
     Statx,
@@ -162,7 +162,10 @@ const METADATA_CALLS: [c_long; 10] = [
     libc::SYS_unlinkat,
 ];
 
-pub(super) fn classify_call(call: c_long, features: SandboxFeatures) -> Option<CallClass> {
+pub(in crate::helper) fn classify_call(
+    call: c_long,
+    features: SandboxFeatures,
+) -> Option<CallClass> {
     Some(match call {
         _ if features.dates_metadata_changes && METADATA_CALLS.contains(&call) => CallClass::Write,
         libc::SYS_stat | libc::SYS_fstat | libc::SYS_lstat => CallClass::Stat,
