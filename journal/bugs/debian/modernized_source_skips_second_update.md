@@ -5,4 +5,4 @@
 - **Cause.** The hook named `00-hearth.list`, which apt had replaced with `00-hearth.sources`.
 - **Fix.** It takes the file that exists, and `setup-apt` removes the converted one.
 - **Cost.** A machine gets the new hook when `setup-apt` runs again.
-- **Test.** The script.
+- **Test.** The script, and `hook_updates_the_source_in_either_format`.

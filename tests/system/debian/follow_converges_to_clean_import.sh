@@ -1,7 +1,7 @@
 #!/bin/bash
 # CI: skipped, it is slow
 # Promise: the result of `follow` depends only on the archive, the patches and the log's verdicts (D13, D14, D22).
-# Trigger: SEED selects a sequence of archive updates, patches, failing patches, failures of a mirror, and restarts of `follow`.
+# Trigger: SEED selects a sequence of archive updates, patches, failing patches, a first mirror without its pool, and restarts of `follow`.
 # Expected: a machine that upgrades after each step ends with the packages that one clean import gives a new machine.
 # CONTROL=1 omits the failures and the restarts.
 # shellcheck source=/dev/null disable=SC2154
@@ -74,7 +74,6 @@ for index in "${!steps[@]}"; do
   sleep "${delays[index]}"
   read_upgraded_state >/dev/null
 done
-rm -r archive/first
 if [ -n "$accepted_content" ]; then replace_patch library "$accepted_content"; else rm -f collection/patches/library.patch; fi
 
 # The same patches, on a second network.

@@ -87,3 +87,33 @@ pub(super) fn read_apt_option(name: &str) -> anyhow::Result<String> {
         .and_then(|text| text.strip_suffix("'\n"));
     Ok(value.unwrap_or_default().replace(r"'\''", "'"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hook_updates_the_source_in_either_format() {
+        for name in ["00-hearth.list", "00-hearth.sources"] {
+            let directory = tempfile::tempdir().unwrap();
+            for path in [name, "main_dists_Release"] {
+                fs_err::write(directory.path().join(path), "").unwrap();
+            }
+            let functions = "apt-config() { echo lists=./ sources=./; }; apt-get() { echo \"$@\" >arguments; }\n";
+            Command::new("bash")
+                .arg("-c")
+                .args([
+                    &[functions, include_str!("../scripts/refresh.sh")].concat(),
+                    "./refresh",
+                ])
+                .current_dir(directory.path())
+                .status()
+                .unwrap();
+            let arguments = fs_err::read_to_string(directory.path().join("arguments")).unwrap();
+            assert!(
+                arguments.ends_with(&format!("sourcelist=./{name}\n")),
+                "{arguments}"
+            );
+        }
+    }
+}

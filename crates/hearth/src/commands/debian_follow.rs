@@ -47,8 +47,7 @@ pub(super) async fn follow_archive(arguments: Arguments, context: &Context) -> a
         imported_digest: None,
         linked_names: Vec::new(),
     };
-    let archive = arguments.import.open_current_archive().await?;
-    follower.publish_update(&archive).await?;
+    follower.publish_from_any_mirror().await?;
     follower.selection.is_repeated = true;
     // The directory now has these.
     follower.selection.sources.clear();
@@ -79,8 +78,7 @@ struct Follower<'a> {
 impl Follower<'_> {
     /// Publishes an update of the archive, and then the fallbacks that the channel's builds require.
     async fn poll_archive(&mut self) -> anyhow::Result<()> {
-        let archive = self.arguments.import.open_current_archive().await?;
-        let sequence = self.publish_update(&archive).await?;
+        let (archive, sequence) = self.publish_from_any_mirror().await?;
         let fallbacks = Fallbacks::read(&self.arguments.import.output_directory)?;
         let results = self.fetch_build_results(sequence, &fallbacks).await?;
         if fallbacks.is_outdated(&results) {
@@ -88,6 +86,30 @@ impl Follower<'_> {
             self.publish_update(&archive).await?;
         }
         Ok(())
+    }
+
+    /// Calls [`Self::publish_update`], and starts with the next mirror if one lacks a file that its
+    /// `InRelease` or an index lists.
+    async fn publish_from_any_mirror(&mut self) -> anyhow::Result<(Archive, u64)> {
+        let import = &self.arguments.import;
+        let mut mirror_index = 0;
+        loop {
+            let archive = import.open_current_archive(mirror_index).await?;
+            let error = match self.publish_update(&archive).await {
+                Ok(sequence) => return Ok((archive, sequence)),
+                Err(error) => error,
+            };
+            let has_import_failed = self.imported_digest != Some(archive.compute_digest());
+            mirror_index += 1;
+            if mirror_index >= import.count_mirrors()
+                || !(has_import_failed || error.is::<Diagnostic>())
+            {
+                return Err(error);
+            }
+            self.context
+                .print_warning(format_args!("{error:#}; trying the next mirror"));
+            self.imported_digest = None;
+        }
     }
 
     async fn import_results(

@@ -89,10 +89,17 @@ impl ArchiveArguments {
 
 impl DebianArguments {
     /// Takes no suite in an older state than the output directory has seen.
-    pub(super) async fn open_current_archive(&self) -> anyhow::Result<Archive> {
+    /// The mirror `first_index` is asked first.
+    pub(super) async fn open_current_archive(&self, first_index: usize) -> anyhow::Result<Archive> {
         let archive = &self.archive;
+        let mut mirror_urls = archive.mirror.clone();
+        mirror_urls.rotate_left(first_index);
         let dates = SuiteDates::read(&self.output_directory)?;
-        Archive::open(&archive.mirror, &archive.suite, &archive.keyring, &dates).await
+        Archive::open(&mirror_urls, &archive.suite, &archive.keyring, &dates).await
+    }
+
+    pub(super) fn count_mirrors(&self) -> usize {
+        self.archive.mirror.len()
     }
 
     pub(super) fn to_selection(&self) -> Selection {
@@ -128,7 +135,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         Command::Language(command) => return super::import_language::run(command, context),
     };
     let report = context.block_on(async {
-        let archive = arguments.open_current_archive().await?;
+        let archive = arguments.open_current_archive(0).await?;
         arguments
             .import_selection(&archive, &arguments.to_selection(), context)
             .await
