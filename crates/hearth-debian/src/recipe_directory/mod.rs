@@ -463,11 +463,10 @@ impl RecipeDirectory {
         let is_following = formatter.plan.build_results.is_some();
         // With the suites of the previous import, a lower version is one that the archive has returned to.
         let has_suite = |name: &str| index.suite_names.iter().any(|other| other == name);
-        let allows_downgrades = is_following
-            && self
-                .suites_text
-                .as_ref()
-                .is_some_and(|text| text.lines().all(has_suite));
+        let has_previous_suites = self
+            .suites_text
+            .as_ref()
+            .map(|text| text.lines().all(has_suite));
         let format_binary = |name: &&str| {
             let file_name = format!("binaries/{}.toml", name.strip_suffix(PINNED_SUFFIX)?);
             let Some(binary) = binaries.get(name) else {
@@ -482,7 +481,8 @@ impl RecipeDirectory {
                 let max_version = versions
                     .map(|version| &index.binaries[version].version)
                     .max();
-                let is_checked = !allows_downgrades && (file.is_changed || !is_following);
+                // An earlier importer has recorded no suites, but has accepted an existing pin.
+                let is_checked = !is_following || !has_previous_suites.unwrap_or(!file.is_changed);
                 let names = self.list_default_pins(&index.binaries[*binary].name);
                 for name in names.filter(|_| is_checked) {
                     self.check_version(name, max_version)?;
