@@ -80,11 +80,12 @@ if [ -n "$accepted_content" ]; then replace_patch library "$accepted_content"; e
 (
   mkdir -p clean/collection && cp -a collection/patches clean/collection/ && cp keyring.gpg clean/ && cd clean || exit
   trap 'hearth devnet down --directory devnet >/dev/null 2>&1; echo "$finding" >result' EXIT
+  work_directory=$PWD
   export HEARTH_HOME=$PWD/home
   start_devnet
   import_sources --all --rebuild changed
   publish_collection
-  create_apt_root clean/apt
+  create_apt_root
   read_upgraded_state >../expected
 ) || report_setup_error "the clean import failed: $(cat clean/result)"
 deadline=$((SECONDS + 120))

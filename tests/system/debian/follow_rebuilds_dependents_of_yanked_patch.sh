@@ -6,16 +6,7 @@
 # shellcheck source=/dev/null disable=SC2154
 . "$(dirname "$0")/../lib/debian_follow.sh"
 has_content() { apt-get update >update.log 2>&1 && apt-get install -y program >install.log 2>&1 && grep -qx "$1" "$apt_root/usr/share/program/content"; }
-start_devnet
-create_archive
-for name in library program; do create_source $name 1.0-1 "$name\nArchitecture: any"; done
-sed -i '1a Build-Depends: library' sources/program/debian/control
-echo 'if [ -d /usr/share/library ]; then cp /usr/share/library/content files/program/; fi' >sources/program/build.sh
-for name in library program; do upload_source main $name; done
-sign_suite main
-unpack_source archive/pool/main/library_1.0-1.dsc
-echo faulty >b/files/library/content
-write_patch library
+set_up_faulty_library
 start_follow --all
 create_apt_root
 wait_until has_content faulty

@@ -20,3 +20,16 @@ wait_until() {
 }
 is_offered() { apt-get update >update.log 2>&1 && [ "$(get_offered_version "$1")" = "$2" ]; }
 is_offered_with_revision() { apt-get update >update.log 2>&1 && [[ $(get_offered_version "$1") == "$2"+~r* ]]; }
+# Starts a devnet, and an archive whose `program` embeds the content of `library`. The patch of that makes it `faulty`.
+set_up_faulty_library() {
+  start_devnet
+  create_archive
+  for name in library program; do create_source $name 1.0-1 "$name\nArchitecture: any"; done
+  sed -i '1a Build-Depends: library' sources/program/debian/control
+  echo 'if [ -d /usr/share/library ]; then cp /usr/share/library/content files/program/; fi' >sources/program/build.sh
+  for name in library program; do upload_source main $name; done
+  sign_suite main
+  unpack_source archive/pool/main/library_1.0-1.dsc
+  echo faulty >b/files/library/content
+  write_patch library
+}

@@ -152,3 +152,15 @@ fn bootstrap_loads_although_git_ignores_its_files() {
         );
     }
 }
+
+/// An expected failure: a record lists every output in one log entry.
+#[test]
+#[should_panic(expected = "it has 500 binaries")]
+fn source_with_500_binaries_is_imported() {
+    let mut fixture = Fixture::new();
+    fixture.add_source("cross", "");
+    for index in 1..500 {
+        fixture.add_binary(&format!("cross{index}"), "Source: cross");
+    }
+    fixture.import_sources(&["cross"]).unwrap();
+}
