@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 use bytesize::ByteSize;
 use hearth_builder::{BuilderStatus, Config, ControlRequest, send_control_request};
+use hearth_io::fs::ignore_not_found;
 use hearth_io::hint::add_hint;
 use hearth_io::load_toml;
 
@@ -47,15 +48,36 @@ enum Command {
     },
 }
 
+/// `~/` names another directory for root than for the builder. If `data_directory` is in the home
+/// directory, returns the path of the symlink by which the builder tells other users its own.
+fn get_link_path(config_path: &Path, config: &Config) -> Option<PathBuf> {
+    let home = std::env::home_dir()?;
+    let mut path = config_path.canonicalize().ok()?.into_os_string();
+    path.push(".data-directory");
+    config.data_directory.starts_with(home).then(|| path.into())
+}
+
+/// Creates the symlink of [`get_link_path`]. The builder runs without it too.
+pub(super) fn link_data_directory(config_path: &Path, config: &Config) {
+    if let Some(path) = get_link_path(config_path, config)
+        && let Err(error) = ignore_not_found(fs_err::remove_file(&path))
+            .and_then(|_| fs_err::os::unix::fs::symlink(&config.data_directory, &path))
+    {
+        tracing::info!(%error, "`hearth builder` may find this builder only with its `HOME`");
+    }
+}
+
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let config: Config = load_toml(&arguments.config).map_err(|error| match error.hint {
         Some(_) => error,
         None => error.with_hint("pass the builder's configuration with --config"),
     })?;
+    let link_target =
+        get_link_path(&arguments.config, &config).and_then(|path| path.read_link().ok());
     let directory = arguments
         .config
         .with_file_name("")
-        .join(config.data_directory);
+        .join(link_target.unwrap_or(config.data_directory));
     let status = context.block_on(async {
         match arguments.command {
             Command::Status => send_request(&directory, ControlRequest::Status).await,

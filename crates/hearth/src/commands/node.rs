@@ -65,7 +65,13 @@ pub(crate) fn run(arguments: Arguments, _: &Context) -> anyhow::Result<()> {
         Role::Scheduler => runtime.block_on(run_node(path, shutdown, hearth_scheduler::run)),
         Role::Cache => runtime.block_on(run_node(path, shutdown, hearth_mirror::cache::run)),
         Role::Mirror => runtime.block_on(run_node(path, shutdown, hearth_mirror::run)),
-        Role::Builder => runtime.block_on(run_node(path, shutdown, hearth_builder::run)),
+        Role::Builder => {
+            let config_path = std::path::absolute(path)?;
+            runtime.block_on(run_node(path, shutdown, async |config, shutdown| {
+                super::builder::link_data_directory(&config_path, &config);
+                hearth_builder::run(config, shutdown).await
+            }))
+        }
     };
     drop(reserved_thread);
     if let Role::Log | Role::Cache = arguments.role {
