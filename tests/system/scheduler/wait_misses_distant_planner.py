@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 # Promise: U3 (`--wait` exits with status 3 once the rest of a release has been unbuildable for 60 s).
 # Trigger: the round trip to the scheduler takes 250 ms, as between continents. A recipe declares more memory than any machine has.
 # Expected: `publish --wait` exits with status 3 after about 60 s. `hearth status` shows the package as `unbuildable` at once.

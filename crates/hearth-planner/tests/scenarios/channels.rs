@@ -166,32 +166,52 @@ fn superseded_releases_do_not_lengthen_the_queues() {
     network.wait_for_status("stable", "package-9-199", Installable, 400_000);
 }
 
+/// Publishes small releases of `package_counts` on 48 slots that a rebuild fills, each after the previous one.
+fn assert_small_releases_overtake(rebuild_count: usize, build_ms: u64, package_counts: &[usize]) {
+    let mut network = Network::new(3, move |_, task| {
+        let is_long = get_name(task).starts_with("long");
+        Script::with_build_ms(if is_long { 100_000 } else { build_ms })
+    });
+    for builder in &mut network.builders {
+        builder.poll.slot_count = 16;
+    }
+    let create_packages = |prefix: &str, count: usize, version: &str| {
+        Vec::from_iter((0..count).map(|index| {
+            let mut package = create_package(&format!("{prefix}-{index}"), &[]);
+            Arc::make_mut(&mut package.recipe).version = version.into();
+            package
+        }))
+    };
+    network.publish("staging", create_packages("long", 16, "1"));
+    network.advance(110_000);
+    network.publish("staging", create_packages("long", rebuild_count, "2"));
+    network.advance(3_000);
+    for &count in package_counts {
+        let start = network.now;
+        network.publish(
+            "stable",
+            create_packages("small", count, &start.to_string()),
+        );
+        for index in 0..count {
+            network.wait_for_status("stable", &format!("small-{index}"), Installable, 400_000);
+        }
+        let duration_ms = network.now - start;
+        assert!(
+            duration_ms < 25_000,
+            "a small release waited for the rebuild: {duration_ms} ms"
+        );
+    }
+}
+
 #[test]
 fn a_small_release_beyond_its_share_waits_behind_no_rebuild() {
     for (rebuild_count, build_ms) in [(40, 500), (40, 3_000), (200, 3_000)] {
-        let mut network = Network::new(3, move |_, task| {
-            let is_long = get_name(task).starts_with("long");
-            Script::with_build_ms(if is_long { 100_000 } else { build_ms })
-        });
-        for builder in &mut network.builders {
-            builder.poll.slot_count = 16;
-        }
-        let create_packages = |prefix: &str, count: usize, version: &str| {
-            Vec::from_iter((0..count).map(|index| {
-                let mut package = create_package(&format!("{prefix}-{index}"), &[]);
-                Arc::make_mut(&mut package.recipe).version = version.into();
-                package
-            }))
-        };
-        network.publish("staging", create_packages("long", 16, "1"));
-        network.advance(110_000);
-        network.publish("staging", create_packages("long", rebuild_count, "2"));
-        network.advance(3_000);
-        network.publish("stable", create_packages("small", 32, "1"));
-        let start = network.now;
-        for index in 0..32 {
-            network.wait_for_status("stable", &format!("small-{index}"), Installable, 400_000);
-        }
-        assert!(network.now - start < 25_000, "{} ms", network.now - start);
+        assert_small_releases_overtake(rebuild_count, build_ms, &[32]);
     }
+}
+
+#[test]
+#[should_panic(expected = "a small release waited for the rebuild")]
+fn a_second_small_release_beyond_its_share_waits_behind_no_rebuild() {
+    assert_small_releases_overtake(40, 500, &[1, 32]);
 }

@@ -1,7 +1,8 @@
 //! Runs that an operator owes after the verdict. Subscribers and reference operators share the mechanism.
 
-use hearth_core::{Level, OperatorId};
-use hearth_state::PackageStatus::NeedsLocalBuild;
+use hearth_core::{Entry, Level, OperatorId, Subscription};
+use hearth_state::PackageStatus::{Installable, NeedsLocalBuild};
+use hearth_state::fixture::wrap_unsigned;
 
 use crate::network::{Ending, GIB, Network, Script, create_package, get_name};
 
@@ -77,30 +78,38 @@ fn a_reference_operator_builds_the_disputes_that_preceded_its_release() {
 #[test]
 fn host_errors_of_some_duties_block_no_other_and_are_retried() {
     for (failing_count, pause_count) in [(12, 0), (1, 5)] {
-        let mut network = Network::new(7, |index, task| {
-            Script::with_ending(match index {
-                0 if get_name(task).starts_with("large") => Ending::HostError,
-                _ => Ending::Output(index as u64),
-            })
+        let mut network = Network::new(4, |index, task| match index {
+            0 if get_name(task).starts_with("large") => Script::with_ending(Ending::HostError),
+            _ => Script::QUICK,
         });
-        network.log.reference_operator = Some(OperatorId(0));
-        let mut packages = Vec::new();
-        let names = (0..failing_count).map(|index| format!("large-{index}"));
-        for name in names.chain(["small".to_owned()]) {
-            network.builders[0].poll.is_accepting_runs = false;
-            packages.push(create_package(&name, &[]));
-            network.publish("stable", packages.clone());
-            network.wait_for_status("stable", &name, NeedsLocalBuild, 120_000);
-            for index in 0..=2 * pause_count {
-                network.builders[0].poll.is_accepting_runs = index % 2 == 0;
-                network.advance(1_000);
-            }
+        let subscription = Subscription {
+            operator: OperatorId(0),
+            sequence: 1,
+            channels: ["stable".parse().unwrap()].into(),
+        };
+        let events = network
+            .log
+            .append(Entry::Subscription(wrap_unsigned(subscription)));
+        network.deliver_events(events.unwrap());
+        let mut packages = Vec::from_iter(
+            (0..failing_count).map(|index| create_package(&format!("large-{index}"), &[])),
+        );
+        network.publish("stable", packages.clone());
+        network.advance(60_000);
+        for index in 0..=2 * pause_count {
+            network.builders[0].poll.is_accepting_runs = index % 2 == 1;
+            network.advance(1_000);
         }
-        network.advance(120_000);
+        // The subscriber is paused, so it gets no run for the quorum.
+        packages.push(create_package("small", &[]));
+        network.publish("stable", packages);
+        network.wait_for_status("stable", "small", Installable, 5_000);
+        network.builders[0].poll.is_accepting_runs = true;
+        network.advance(60_000);
         let mut runs = network.started_runs.iter();
         assert!(runs.any(|run| run.0 == 0 && get_name(&run.1) == "small"));
         network.choose_script = Box::new(|_, _| Script::QUICK);
-        network.advance(120_000);
+        network.advance(60_000);
         network.started_runs.clear();
         network.advance(4_000_000);
         assert_eq!(network.started_runs.len(), 0);
