@@ -10,6 +10,7 @@ use hearth_transfer::run_blocking;
 use parking_lot::Mutex;
 
 use crate::disk_space::Evictable;
+use crate::executor::DERIVED_SPACE_DIVISOR;
 use crate::{CachedInput, Config, InputCache, RunError};
 
 /// The shares of `max_disk_bytes`. The derived trees take a quarter of the inputs' share in addition,
@@ -54,7 +55,10 @@ pub(crate) fn apply_disk_quota(config: &mut Config) -> anyhow::Result<Option<Inp
         input_bytes,
         "divided `max_disk_bytes`"
     );
-    Ok(Some(InputQuota::new(input_bytes)))
+    Ok(Some(InputQuota {
+        max_root_bytes: input_bytes / DERIVED_SPACE_DIVISOR + compute_share(BUILD_PERCENT),
+        ..InputQuota::new(input_bytes)
+    }))
 }
 
 /// One run's part of the [`InputQuota`].
@@ -97,6 +101,8 @@ struct QuotaState {
 /// Unlike `max_cache_bytes`, it also bounds the inputs that runs have pinned.
 pub(crate) struct InputQuota {
     max_bytes: u64,
+    /// One build's root layers may take the shares of the derived trees and of all builds.
+    pub(crate) max_root_bytes: u64,
     state: Mutex<QuotaState>,
 }
 
@@ -104,6 +110,7 @@ impl InputQuota {
     fn new(max_bytes: u64) -> Self {
         Self {
             max_bytes,
+            max_root_bytes: u64::MAX,
             state: Mutex::default(),
         }
     }

@@ -23,7 +23,7 @@ use crate::reservation::{Reservation, ResourcePool};
 use crate::{BuildResult, Content, Executor, Run, RunError};
 
 /// The derived trees may take this fraction of the inputs' limit, in addition to it.
-const DERIVED_SPACE_DIVISOR: u64 = 4;
+pub(crate) const DERIVED_SPACE_DIVISOR: u64 = 4;
 
 #[derive(Clone)]
 pub(crate) struct HostExecutor(Arc<Machine>);
@@ -91,16 +91,21 @@ impl HostExecutor {
             scratch_directory.clone(),
             max_cache_bytes,
         )?;
+        let resources = ResourcePool::new(
+            hearth_sandbox::measure_machine(&scratch_directory)?,
+            &limits,
+        );
+        let mut derived = DerivedCache::open(
+            data_directory.join("derived"),
+            scratch_directory,
+            inputs.get_max_bytes() / DERIVED_SPACE_DIVISOR,
+        )?;
+        if let Some(quota) = &input_quota {
+            derived.max_root_bytes = quota.max_root_bytes;
+        }
         Ok(Self(Arc::new(Machine {
-            resources: ResourcePool::new(
-                hearth_sandbox::measure_machine(&scratch_directory)?,
-                &limits,
-            ),
-            derived: DerivedCache::open(
-                data_directory.join("derived"),
-                scratch_directory,
-                inputs.get_max_bytes() / DERIVED_SPACE_DIVISOR,
-            )?,
+            resources,
+            derived,
             served_cache: OnceLock::new(),
             disk: DiskSpace::new(data_directory.to_owned()),
             local_inputs: LocalInputs::default(),

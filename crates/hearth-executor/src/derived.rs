@@ -99,6 +99,8 @@ pub struct DerivedCache {
     directory: PathBuf,
     pub(crate) scratch_directory: PathBuf,
     max_bytes: AtomicU64,
+    /// The limit of the layers of one root, which no eviction removes during its build.
+    pub max_root_bytes: u64,
     verified_entries: Mutex<HashMap<PathBuf, (Outputs, VerifiedTrees)>>,
 }
 
@@ -114,6 +116,7 @@ impl DerivedCache {
             directory,
             scratch_directory,
             max_bytes: max_bytes.into(),
+            max_root_bytes: u64::MAX,
             verified_entries: Mutex::default(),
         })
     }
@@ -126,11 +129,12 @@ impl DerivedCache {
     /// Returns an empty cache in the scratch directory. Dropping the tree removes it.
     pub fn create_temporary_cache(&self) -> io::Result<(Self, TemporaryTree)> {
         let tree = TemporaryTree::new(&self.scratch_directory);
-        let cache = Self::open(
+        let mut cache = Self::open(
             tree.to_path_buf(),
             self.scratch_directory.clone(),
             self.max_bytes.load(Relaxed),
         )?;
+        cache.max_root_bytes = self.max_root_bytes;
         Ok((cache, tree))
     }
 

@@ -10,4 +10,4 @@
 
 **Still open.** The tree exceeds the limit while it is unpacked. Only a count of blocks inside the unpacker would prevent that.
 
-**Tests.** `stored_tree_counts_by_its_disk_blocks`.
+**Tests.** `stored_tree_counts_by_its_disk_blocks`. The script of the same name shows what is open.

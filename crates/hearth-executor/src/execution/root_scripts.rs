@@ -59,6 +59,7 @@ impl Execution<'_> {
                 Ok(trees) => root.add_layer(trees),
                 Err(log) => return Ok(Err(log)),
             }
+            root.check_size(self.cache.max_root_bytes)?;
         }
         Ok(Ok(root))
     }
