@@ -24,6 +24,8 @@ use crate::types::{Entry, Membership, Payload, Position, Vote};
 use crate::vote_file::VoteFile;
 
 const TAIL_FILE_NAME: &str = "tail";
+/// The last archive of an export is not split below this size, before compression.
+const MIN_SPLIT_BYTES: usize = 128 << 10;
 
 /// The positions of an archive's entries.
 pub struct ArchivePositions(Summary);
@@ -120,6 +122,8 @@ pub struct LogExport {
     /// The last exported entry, once all are exported. No entry up to it ever changes.
     pub last: Position,
     next_index: u64,
+    /// The entries from `next_index` on of the segment that is being exported.
+    pending_entries: Vec<Entry>,
 }
 
 impl LogExport {
@@ -167,6 +171,7 @@ impl LogExport {
             scratch_directory: scratch_directory.to_owned(),
             last,
             next_index: 0,
+            pending_entries: Vec::new(),
         })
     }
 
@@ -174,15 +179,22 @@ impl LogExport {
     pub fn export_archive(&mut self) -> anyhow::Result<Option<ExportedArchive>> {
         let first_index = self.next_index;
         let mut path = get_archive_path(&self.directory, first_index);
-        // The replica removes a segment only once its archive exists.
-        let segment = ignore_not_found(fs_err::File::open(path.with_extension(SEGMENT_EXTENSION)))?;
-        // An archive holds only committed entries, whatever position is saved.
-        if first_index > self.last.index && (segment.is_some() || !path.try_exists()?) {
-            return Ok(None);
+        if self.pending_entries.is_empty() {
+            // The replica removes a segment only once its archive exists.
+            let segment = fs_err::File::open(path.with_extension(SEGMENT_EXTENSION));
+            let segment = ignore_not_found(segment)?;
+            // An archive holds only committed entries, whatever position is saved.
+            if first_index > self.last.index && (segment.is_some() || !path.try_exists()?) {
+                return Ok(None);
+            }
+            if let Some(segment) = segment {
+                let entries = read_entries(segment, first_index..self.last.index + 1)?;
+                self.pending_entries = entries.collect::<io::Result<_>>()?;
+            }
         }
-        if let Some(segment) = segment {
+        if !self.pending_entries.is_empty() {
             path = get_archive_path(&self.scratch_directory, 0);
-            self.archive_segment(segment, &path)?;
+            self.archive_pending_entries(&path)?;
         }
         let summary = ignore_not_found(Summary::read(&path))?
             .flatten()
@@ -250,14 +262,18 @@ impl LogExport {
         Ok(Some(summary))
     }
 
-    /// Archives the valid and committed entries of `segment`.
-    fn archive_segment(&self, segment: fs_err::File, path: &Path) -> anyhow::Result<()> {
-        let first_index = self.next_index;
-        let mut entries = read_entries(segment, first_index..self.last.index + 1)?.peekable();
-        ensure!(
-            entries.peek().is_some(),
-            "entry {first_index} is corrupt or missing"
-        );
+    /// Archives all pending entries of a full segment. Those of the last one are split at decreasing
+    /// powers of two of their size, so that a later export repeats most of these archives.
+    fn archive_pending_entries(&mut self, path: &Path) -> anyhow::Result<()> {
+        let mut count = self.pending_entries.len();
+        let sizes = self.pending_entries.iter().map(Entry::get_size);
+        let total_bytes: usize = sizes.clone().sum();
+        if self.next_index + count as u64 > self.last.index && total_bytes >= MIN_SPLIT_BYTES {
+            let starts = sizes.scan(0, |sum, size| Some(std::mem::replace(sum, *sum + size)));
+            let split_bytes = 1 << total_bytes.ilog2();
+            count = starts.take_while(|start| *start < split_bytes).count();
+        }
+        let entries = self.pending_entries.drain(..count).map(Ok);
         let (file, _) = write_archive(&self.scratch_directory, entries)?;
         Ok(file.commit(path)?)
     }
@@ -338,7 +354,7 @@ impl LogImport {
         let entries = archive
             .summary
             .iterate_entries(io::Cursor::new(content), first_index)?;
-        store.append_in_batches(entries)?;
+        store.append_in_batches(entries, 0)?;
         store.close();
         Ok(archive)
     }

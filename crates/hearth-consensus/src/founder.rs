@@ -26,13 +26,14 @@ pub fn create_founder_directory(
     write_founding_marker(directory)?;
     let store = Store::open(directory, group_id, Membership::from_voters(members))?;
     let mut last = Position::default();
-    store.append_in_batches(commands.map(|command| {
+    let entries = commands.map(|command| {
         last.index += 1;
         Ok(Entry {
             position: last,
             payload: Payload::Command(command?),
         })
-    }))?;
+    });
+    store.append_in_batches(entries, u64::MAX)?;
     write_committed(directory, last)?;
     // Every founder makes the same declarations, so the return of a replica ends them all.
     Ok(Absences::from_ids(lost_ids, 0).write(directory)?)

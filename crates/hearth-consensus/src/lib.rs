@@ -44,9 +44,11 @@ pub use node::{Config, Consensus, Role, Status};
 pub use recovery::{Recovered, RestartReason};
 pub use requests::{Applied, ConsensusError};
 pub use scan::{DirectoryReport, check_directory, find_stored_member_id};
+pub use segments::SEGMENT_BYTES;
 pub use store::{has_founding_marker, write_founding_marker};
 pub use transport::PeerError;
 pub use types::{Ballot, Member, Membership, Position};
+pub use vote_file::read_group_id;
 
 /// Largest command that [`Consensus::propose`] accepts.
 pub const MAX_COMMAND_BYTES: usize = 16 << 20;

@@ -185,6 +185,7 @@ pub(crate) struct VoteDecision {
 pub(crate) struct ProbeResponse {
     pub report: Report,
     pub positions: Positions,
+    /// The last entry that it has applied, or has saved as committed.
     pub applied_index: u64,
     pub absences: Absences,
 }

@@ -15,7 +15,7 @@ use crate::messages::{ProbeResponse, Request};
 use crate::recovery_rule::{
     Phase, Plan, Report, Wait, list_incarnations, plan_from_all, plan_from_leader,
 };
-use crate::segments::save_abandoned_tail;
+use crate::segments::{SEGMENT_BYTES, save_abandoned_tail};
 use crate::types::{Ballot, Entry, Member, Positions};
 
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -208,9 +208,7 @@ impl Consensus {
                     peer_ids,
                 }) => match self
                     .compare_entries(&round, source_id)
-                    .and_then(|()| {
-                        self.copy_log(source_id, &round.positions[&source_id], derived_index)
-                    })
+                    .and_then(|()| self.copy_log(&round, source_id, derived_index))
                     .await
                 {
                     Ok(()) => {
@@ -243,7 +241,7 @@ impl Consensus {
     }
 
     /// Returns the last index of the recovered log that this replica, or one with the log of its
-    /// source, has applied. The source itself may still be recovering.
+    /// source, knows to be committed. The source itself may still be recovering.
     fn find_committed_index(&self, round: &Round, source_id: u64) -> u64 {
         let saved_index = self.read_committed_index();
         let own = &self.0.store.lock_state().positions;
@@ -261,7 +259,7 @@ impl Consensus {
         // Read first: once this is true, the store holds the recovered vote.
         let is_running = self.get_raft().is_ok();
         // Read before the positions, which then hold this entry.
-        let applied_index = self.get_applied_index();
+        let applied_index = self.get_applied_index().max(self.read_committed_index());
         let state = self.0.store.lock_state();
         let vote = state.vote_file.vote;
         let is_leader = vote.is_elected && vote.ballot.replica_id == self.0.transport.config.id;
@@ -379,13 +377,15 @@ impl Consensus {
         Ok(entries)
     }
 
-    /// Makes the local log equal to `source`, unless it is at least as advanced already.
+    /// Makes the local log equal to that of `source_id`, unless it is at least as advanced already.
+    /// A long copy archives its committed segments, because the disk may not hold them uncompressed.
     async fn copy_log(
         &self,
+        round: &Round,
         source_id: u64,
-        source: &Positions,
         derived_index: u64,
     ) -> anyhow::Result<()> {
+        let source = &round.positions[&source_id];
         let store = &self.0.store;
         let own = store.lock_state().positions.clone();
         let source = if own.last >= source.last {
@@ -413,6 +413,7 @@ impl Consensus {
                 .await??;
         }
         store.truncate_after(last_index).await?;
+        let mut copied_bytes = 0;
         while last_index < source.last.index {
             let start = last_index + 1;
             let end = source.last.index.saturating_add(1);
@@ -422,7 +423,17 @@ impl Consensus {
             ));
             let entries = self.fetch_entries(source_id, source, start..end).await?;
             last_index += entries.len() as u64;
+            copied_bytes += entries.iter().map(Entry::get_size).sum::<usize>() as u64;
             store.append_durably(entries).await?;
+            if copied_bytes >= SEGMENT_BYTES / 2 {
+                let committed_index = self.find_committed_index(round, source_id);
+                let store = store.clone();
+                let archive = move || store.archive_committed_segments(committed_index);
+                if let Err(error) = tokio::task::spawn_blocking(archive).await? {
+                    tracing::warn!(%error, "cannot archive a segment");
+                    copied_bytes = 0;
+                }
+            }
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ pub(crate) const SEGMENT_EXTENSION: &str = "segment";
 /// The sparse index holds one frame for this many bytes: 4 KiB of memory for a full segment.
 const INDEX_INTERVAL_BYTES: u64 = 256 << 10;
 /// A segment that has reached this size gets no further batch.
-const SEGMENT_BYTES: u64 = 64 << 20;
+pub const SEGMENT_BYTES: u64 = 64 << 20;
 /// Holds the segments from the first damaged one on, until a recovery has replaced them.
 const QUARANTINE_DIRECTORY: &str = "damaged";
 
@@ -232,14 +232,18 @@ impl SegmentReader {
             .map_or(Ok(true), |(path, summary)| summary.matches_file(&path))
     }
 
-    /// Archives the first segment that gets no further entry and ends at or before `committed_index`.
-    /// Returns whether there was one. The error for a corrupt segment is `InvalidData`.
-    pub(crate) fn archive_first_segment(&self, committed_index: u64) -> io::Result<bool> {
-        let segment = self.0.lock().split_last().and_then(|(_, sealed)| {
+    /// Returns the first segment, if it gets no further entry and ends at or before `committed_index`.
+    pub(crate) fn find_committed_segment(&self, committed_index: u64) -> Option<Segment> {
+        self.0.lock().split_last().and_then(|(_, sealed)| {
             let segment = sealed.iter().find(|segment| segment.summary.is_none())?;
-            (segment.end.index <= committed_index + 1).then(|| segment.clone())
-        });
-        let Some(segment) = segment else {
+            (segment.end.index - 1 <= committed_index).then(|| segment.clone())
+        })
+    }
+
+    /// Archives the result of [`Self::find_committed_segment`], and returns whether it did. The error
+    /// for a corrupt segment is `InvalidData`.
+    pub(crate) fn archive_first_segment(&self, committed_index: u64) -> io::Result<bool> {
+        let Some(segment) = self.find_committed_segment(committed_index) else {
             return Ok(false);
         };
         let directory = segment.get_directory();

@@ -378,10 +378,11 @@ impl Store {
         completion.await
     }
 
-    /// Appends `entries` durably, with bounded memory. It blocks.
+    /// Appends `entries` durably, with bounded memory, and archives those up to `committed_index`. It blocks.
     pub(crate) fn append_in_batches(
         &self,
         entries: impl Iterator<Item = io::Result<Entry>>,
+        committed_index: u64,
     ) -> anyhow::Result<()> {
         let mut batch = Vec::new();
         let mut byte_count = 0;
@@ -391,6 +392,7 @@ impl Store {
             batch.push(entry);
             if byte_count >= BATCH_BYTES {
                 futures::executor::block_on(self.append_durably(std::mem::take(&mut batch)))?;
+                self.archive_committed_segments(committed_index)?;
                 byte_count = 0;
             }
         }
@@ -477,6 +479,17 @@ impl Store {
     /// may overlap any.
     pub(crate) async fn prepare_archives(&self) -> io::Result<()> {
         self.execute(Operation::PrepareArchives).await
+    }
+
+    /// Archives the full segments up to `committed_index`, before Raft starts. It blocks.
+    pub(crate) fn archive_committed_segments(&self, committed_index: u64) -> io::Result<()> {
+        let is_open = self.is_open.read();
+        let segment = self.reader.find_committed_segment(committed_index);
+        if *is_open && segment.is_some() {
+            futures::executor::block_on(self.prepare_archives())?;
+            while self.reader.archive_first_segment(committed_index)? {}
+        }
+        Ok(())
     }
 
     /// Returns a prefix of the entries in `start..end`, which is empty only if the log has none.
@@ -578,10 +591,14 @@ impl Writer {
             Operation::SaveVote(vote_file) => vote_file.write(&self.directory, self.has_archives),
             Operation::PrepareArchives => {
                 self.has_archives = true;
-                let vote_file = VoteFile::read(&self.directory)?;
-                vote_file
-                    .map_err(|_| io::Error::other("the vote file is missing or corrupt"))?
-                    .write(&self.directory, true)
+                let known = self.state.lock().vote_file;
+                match VoteFile::read(&self.directory)? {
+                    Ok(vote_file) => vote_file.write(&self.directory, true),
+                    Err(_) if known.disk_state != DiskState::Intact => {
+                        known.write(&self.directory, true)
+                    }
+                    Err(_) => Err(io::Error::other("the vote file is missing or corrupt")),
+                }
             }
         }
     }

@@ -26,6 +26,11 @@ pub(crate) struct VoteFile {
     pub disk_state: DiskState,
 }
 
+/// Returns the group that has used `directory`, unless its vote file is missing or corrupt.
+pub fn read_group_id(directory: &Path) -> io::Result<Option<NetworkId>> {
+    Ok(VoteFile::read(directory)?.ok().map(|file| file.group_id))
+}
+
 impl VoteFile {
     /// Returns the state of the disk instead if the file is missing or corrupt.
     pub(crate) fn read(directory: &Path) -> io::Result<Result<Self, DiskState>> {

@@ -790,3 +790,31 @@ async fn archives_are_restored_from_peers_and_copied_to_an_empty_replica() {
     let report = check_directory(&group.get_directory(0), |_| Ok(())).unwrap();
     assert_eq!(report.problems, [""; 0]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_founder_and_an_empty_replica_archive_segments_before_they_apply_any() {
+    let mut group = Group::start(3);
+    group.restart_replicas(&[0, 1, 2], &[]).await;
+    let commands = Vec::from_iter(('a'..='j').map(|letter| letter.to_string().repeat(8 << 20)));
+    let paths = [0, 1, 2].map(|id| group.get_directory(id).join(format!("{:020}.archive", 0)));
+    for id in 0..2 {
+        let directory = group.get_directory(id);
+        let (group_id, members) = (group.group_id, group.members[..3].to_vec());
+        let commands = commands.clone().into_iter().map(|each| Ok(each.into()));
+        let create =
+            move || create_founder_directory(&directory, group_id, &members, &[].into(), commands);
+        tokio::task::spawn_blocking(create).await.unwrap().unwrap();
+        assert!(paths[id as usize].exists());
+        group.start_replica(id);
+    }
+    group.start_replica(2);
+    {
+        // The lock blocks the replay, which precedes the archiver.
+        let _commands = group.replicas[&2].commands.lock();
+        let mut polls = (0..600).map(|_| std::thread::sleep(Duration::from_millis(100)));
+        assert!(polls.any(|()| paths[2].exists()));
+    }
+    group
+        .assert_commands(&Vec::from_iter(commands.iter().map(String::as_str)))
+        .await;
+}

@@ -149,6 +149,10 @@ pub fn check_directory(
     report
         .problems
         .extend(epoch_error.map(|error| format!("{error:#}")));
+    if crate::epoch::is_certificate_missing(&layout.raft_directory, genesis)? {
+        let problem = "the certificate of the epoch is missing, or the log is of another network";
+        report.problems.push(problem.to_owned());
+    }
     let fork_error = layout::check_fork_marker(data_directory).err();
     report
         .problems

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promise: O21 (a backup is incremental; docs/history.md: "A later backup writes only what is new").
 
 Trigger: a log with about 4 MB of recipes is backed up, and again after each of 5 subscriptions of about 200 bytes.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promise: O7 (`declare-lost`); bad input gets a clear error that names the cause.
 
 Trigger: replicas 1 and 2 wait for replica 3, and the operator mistypes its id as 33.

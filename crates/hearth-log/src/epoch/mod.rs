@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 pub use base::Base;
-pub(crate) use base::{BaseWriter, write_base_chunk};
+pub(crate) use base::{BaseWriter, CHUNK_BYTES, write_base_chunk};
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_consensus::Position;
 use hearth_core::{
@@ -16,7 +16,9 @@ use hearth_core::{
     hash_in_domain,
 };
 use serde::{Deserialize, Serialize};
-pub(crate) use store::{CERTIFICATE_FILE_NAME, EpochStore, read_certificate};
+pub(crate) use store::{
+    CERTIFICATE_FILE_NAME, EpochStore, is_certificate_missing, read_certificate,
+};
 
 /// What the curators and the replicas sign to continue the log after a loss.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -85,6 +85,16 @@ pub(crate) fn read_certificate(
     Ok((epoch, read_file(&raft_directory.join(PROMISE_FILE_NAME))?))
 }
 
+/// Returns whether `raft_directory` has no certificate although it is not of epoch 0 of `genesis`. That
+/// also holds for epoch 0 of another network.
+pub(crate) fn is_certificate_missing(raft_directory: &Path, genesis: &Charter) -> io::Result<bool> {
+    let group_id = hearth_consensus::read_group_id(raft_directory)?;
+    Ok(
+        group_id.is_some_and(|id| id != genesis.compute_network_id())
+            && !raft_directory.join(CERTIFICATE_FILE_NAME).try_exists()?,
+    )
+}
+
 /// Completes a switch that has passed its commit point.
 fn finish_switch(data_directory: &Path) -> io::Result<()> {
     let next_directory = data_directory.join(NEXT_DIRECTORY);
@@ -244,7 +254,7 @@ impl EpochStore {
             state.is_some() && epoch.signers.get(&id) == state.as_ref(),
             "its log or its disk has changed since the proposal"
         );
-        Ok(())
+        epoch.base.check_free_space(&self.raft_directory)
     }
 
     /// Saves the promise that must precede a signature of `epoch`, whose base this replica has

@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::io::Read;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -25,8 +24,8 @@ use super::peer::PeerRequest;
 use super::{Node, NodeError};
 use crate::StoreError;
 use crate::epoch::{
-    Base, Certificate, CertifiedEpoch, Epoch, SignerState, get_curator_quorum, verify_proposal,
-    write_base_chunk,
+    Base, CHUNK_BYTES, Certificate, CertifiedEpoch, Epoch, SignerState, get_curator_quorum,
+    verify_proposal, write_base_chunk,
 };
 use crate::recovery_request::{EpochProposal, LossDeclaration, RecoveryRequest, Responder};
 
@@ -40,7 +39,6 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 const SIGNATURE_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a signer may be unreachable while it restarts, apart from reading its log.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
-const CHUNK_BYTES: u64 = 2 << 20;
 const MAX_PAGE_LENGTH: u64 = hearth_tlog::TILE_WIDTH;
 
 /// What the replica that has the operator's request asks of the others, and of itself.
@@ -117,8 +115,7 @@ pub(super) async fn serve_operator(
         };
         match request {
             RecoveryRequest::DeclareLost(ids) => {
-                let result = node.consensus.declare_lost(&ids).await;
-                responder.send_response(result.map_err(Into::into));
+                responder.send_response(declare_lost(node, discovery, &ids).await);
             }
             RecoveryRequest::ProposeEpoch(declaration) => {
                 let propose = async {
@@ -137,6 +134,24 @@ pub(super) async fn serve_operator(
             },
         }
     }
+}
+
+async fn declare_lost(
+    node: &Node,
+    discovery: &Discovery,
+    ids: &BTreeSet<u64>,
+) -> anyhow::Result<()> {
+    let chain = discovery.get_chain();
+    let mut known_ids = node.consensus.list_peer_ids();
+    let replicas = discovery.list_all_replicas(&chain.amendments);
+    known_ids.extend(replicas.map(|replica| replica.id).chain([node.id]));
+    let unknown_ids = ids - &known_ids;
+    ensure!(
+        unknown_ids.is_empty(),
+        "this replica knows the replicas {known_ids:?} and not {unknown_ids:?}, so nothing was declared; \
+         pass the ids that its `/health` names"
+    );
+    Ok(node.consensus.declare_lost(ids).await?)
 }
 
 async fn survey_replicas(node: &Arc<Node>) -> Survey {
@@ -274,29 +289,24 @@ async fn call_signers(
 }
 
 async fn send_base(node: &Arc<Node>, epoch: &Epoch) -> anyhow::Result<()> {
-    let file = fs_err::File::open(epoch.base.get_path(&node.epochs.raft_directory))
-        .context("this replica has not made the proposal, or has resumed the log since")?;
-    let file = Arc::new(file);
+    let reader = epoch.base.open_file(&node.epochs.raft_directory);
+    let reader =
+        reader.context("this replica has not made the proposal, or has resumed the log since")?;
+    let reader = Arc::new(reader);
     let mut offset = 0;
     loop {
-        let file = file.clone();
-        let read_chunk = move || {
-            let mut bytes = Vec::new();
-            let mut reader = file.file().take(CHUNK_BYTES);
-            reader.read_to_end(&mut bytes).map(|_| bytes)
-        };
-        let bytes = run_blocking(read_chunk).await?;
+        let reader = reader.clone();
+        let bytes = run_blocking(move || reader.read_chunk(offset)).await?;
         if bytes.is_empty() {
             return Ok(());
         }
-        let length = bytes.len() as u64;
         let request = EpochRequest::WriteBase {
             base: epoch.base.clone(),
             offset,
             bytes: bytes.into(),
         };
         call_signers(node, epoch, request).await?;
-        offset += length;
+        offset += CHUNK_BYTES;
     }
 }
 

@@ -29,7 +29,7 @@ use super::{
     Node, acceptance, blobs, checkpoints, cosigners, forks, founding, ingress, join, metrics, peer,
     round, routes, rules, seeds, slices,
 };
-use crate::epoch::{CertifiedEpoch, EpochStore};
+use crate::epoch::{CERTIFICATE_FILE_NAME, CertifiedEpoch, EpochStore, is_certificate_missing};
 use crate::layout::{self, Layout};
 use crate::offload::{Offloader, check_blob_store};
 use crate::storage::ExpectedRoot;
@@ -92,6 +92,11 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
                 .await?;
             continue;
         }
+        if error.is::<MissingCertificate>() {
+            // The next run treats the file as corrupt.
+            hearth_io::fs::write_durable(&raft_directory.join(CERTIFICATE_FILE_NAME), &[])?;
+            continue;
+        }
         if start_time.elapsed() > REBUILD_RESET_INTERVAL {
             rebuild_count = 0;
         }
@@ -120,6 +125,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]
 struct Divergence(StoreError);
+
+#[derive(Debug, thiserror::Error)]
+#[error("the certificate of the epoch is missing")]
+struct MissingCertificate;
 
 /// Completes a switch of the epoch, and drops what `process` knew of the previous one.
 async fn load_epoch(process: &mut Process, stop: CancellationToken) -> anyhow::Result<()> {
@@ -279,6 +288,12 @@ async fn open_node(
         Ok::<_, StoreError>(machine)
     };
     let machine = hearth_transfer::run_blocking(open_machine).await?;
+    // Only an index that has opened with this genesis rules out another network's directory.
+    if machine.get_store().read_applied_index()? > 0
+        && is_certificate_missing(&layout.raft_directory, genesis)?
+    {
+        return Err(MissingCertificate.into());
+    }
     let charter = machine.get_registry().get_charter().clone();
     discovery.record_applied(machine.get_registry().get_amendments(), &charter);
     let id = match recovering {

@@ -1,0 +1,36 @@
+# Replicas whose disk is smaller than their data
+
+A running replica fits on a disk that is smaller than its sources, by the blob store, and than its uncompressed log, by archives. Both ran only as background
+tasks of a replica that had recovered. So a join, a recovery, a restore and an accepted loss each needed the whole size, and failed on the disk that had held the data.
+
+**Invariant.** A copy of the log or of the sources compresses or offloads while it runs, and a read never takes the space of an upload.
+
+## Sources
+
+| Design | Result |
+|---|---|
+| Start the background eviction before the recovery | Rejected by reading. It moves only blobs that are 10 s old, so the copy still fills the disk and fails, again and again |
+| A recovery passes every blob beyond `max_local_blob_bytes` to the store | Rejected by reading for a recovery, which a slow store would then delay although the disk has space. `restore` does this: it is offline, has no reserve, and knows no sizes in advance |
+| **A writer that lacks space evicts first** (`free_space`) | Built, for recoveries and uploads. A recovery copies in batches that fit |
+| That writer waits until the store's marker stops answering | The first draft. One hung object would hold a recovery for good, and a hung store each chunk of an upload for 10 s. It now waits 3 s for each eviction, and after a timeout not at all for 30 s |
+| Serve reads from the store without a local copy | Not built. Ranges, deltas and the checksums of frames all read a local file |
+| **Reads of the last 10 s take at most half of the free space** | Built. With five readers, the disks of 96 MiB held 6 or 7 sources of 4 MiB, and a source of 24 MiB was published in 2 s |
+
+A replica with stubs evicts in the background before it has applied the `Rules` leaf, so the replay has space for the index.
+
+## The Raft log
+
+An archive holds only committed entries, so a recovery needs a committed index. It takes the highest that a replica with its source's log reports. After an outage of all
+replicas none has applied anything, so a probe now reports the saved committed position if that is higher. A replica of a58d3112 does not, and a copy from only such
+recovering peers stays uncompressed.
+
+The base of an epoch is hashed and sent uncompressed, as a58d3112 does. One Zstandard stream would have changed both. Instead each chunk of 2 MiB is compressed into a fixed slot
+of a sparse file, so repeated and concurrent transfers still write equal bytes. The file has a new name, which a58d3112 removes like its own. Building the next Raft directory
+before the signatures was rejected, because a signer that restarts removes it. A signer instead estimates its size once it has the base, and refuses before any replica promises.
+
+## Cost
+
+- A long recovery compresses each segment between two requests, instead of in the background.
+- When the disk is short, a recovery and an upload run at the store's rate, and reads can wait up to 10 s.
+- A proposal that was made before a replica changed its release must be made again.
+- The estimate can refuse an epoch that would just have fitted. On a file system without sparse files the base takes its uncompressed size.
