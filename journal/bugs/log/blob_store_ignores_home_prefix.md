@@ -1,0 +1,9 @@
+# log/blob_store_ignores_home_prefix
+
+Found by an independent model-run check of configurations. A replica with `blob_store = "~/store"` did not start.
+
+**Cause.** The option is a string, because it can be a URL, and so missed the parser of paths.
+
+**Fix.** A value without `://` goes through that parser.
+
+**Test.** The script.
