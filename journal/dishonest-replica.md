@@ -63,7 +63,8 @@ The members sign with `frost-ed25519`, as a group whose threshold is its size. A
 The result is an ordinary Ed25519 line over the same text. So clients, mirrors, the published note and the cosigner's state do not change.
 
 A replica commits to nonces only for a tree that it has applied, and uses them once, for that tree. Every majority contains an honest replica.
-The leader takes the first majority that commits. It drops a member whose share is invalid or missing, until no majority answers without it.
+The leader takes the first majority that commits. It drops a member whose share is invalid or missing for 5 s, and for twice as long at each repetition, unless no majority answers without it.
+After a 403 it continues with the replicas of the next earlier charter.
 
 The leader signs this way only for a cosigner that has answered 403 to the plain note. Signing always would have delayed existing cosigners during an upgrade,
 by the 3 s timeout of a silent replica whenever the others are too old to sign.

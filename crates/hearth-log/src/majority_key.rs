@@ -14,7 +14,9 @@ use frost_ed25519::round2::SignatureShare;
 use frost_ed25519::{
     Ed25519Group, Ed25519ScalarField, Field, Group, Identifier, SigningPackage, VerifyingKey,
 };
-use hearth_core::{Charter, SecretKey, hash_in_domain};
+use hearth_core::{
+    Amendment, Charter, CharterChange, MultiSigned, Replica, SecretKey, hash_in_domain,
+};
 use hearth_tlog::{Checkpoint, NoteKey, NoteSignature};
 use itertools::Itertools;
 
@@ -124,6 +126,45 @@ pub fn list_majority_keys(charter: &Charter) -> Vec<NoteKey> {
     let ids = charter.replicas.iter().map(|replica| replica.id).sorted();
     ids.combinations(charter.get_majority())
         .filter_map(|ids| Some(MajorityKey::new(charter, &ids).ok()?.note_key))
+        .collect()
+}
+
+/// The replicas of a charter whose keys a cosigner may know.
+pub(crate) struct SignerSet {
+    pub charter: Charter,
+    /// Those that still have the same cosigner key.
+    pub current_ids: Vec<u64>,
+}
+
+/// Returns the set of `charter`, and then, newest first, each earlier one of which a majority remains.
+pub(crate) fn list_signer_sets(
+    genesis: &Charter,
+    amendments: &[MultiSigned<Amendment>],
+    charter: &Charter,
+) -> Vec<SignerSet> {
+    let amended = amendments
+        .iter()
+        .filter_map(|each| match &each.body.change {
+            CharterChange::Replicas(replicas) => Some(replicas),
+            _ => None,
+        });
+    let is_current = |replica: &&Replica| {
+        let mut current = charter.replicas.iter();
+        current.any(|each| (each.id, each.cosigner_key) == (replica.id, replica.cosigner_key))
+    };
+    let create_set = |replicas: &Vec<Replica>| SignerSet {
+        charter: Charter {
+            replicas: replicas.clone(),
+            ..charter.clone()
+        },
+        current_ids: Vec::from_iter(replicas.iter().filter(is_current).map(|each| each.id)),
+    };
+    let earlier_sets = amended.rev().chain([&genesis.replicas]).map(create_set);
+    let earlier_sets =
+        earlier_sets.filter(|set| set.current_ids.len() >= set.charter.get_majority().max(2));
+    std::iter::once(create_set(&charter.replicas))
+        .chain(earlier_sets)
+        .unique_by(|set| (set.current_ids.clone(), set.charter.get_majority()))
         .collect()
 }
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 # Promise: docs/log.md#checkpoints: until a cosigner replaces its keys, it cosigns while one of the earlier majorities runs.
 # Trigger: a cosigner knows the keys from `network verifier-keys` for three replicas. A fourth replica is added, and all four run.
 # Expected: the cosigner cosigns the next checkpoint.

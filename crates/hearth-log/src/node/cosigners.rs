@@ -101,7 +101,7 @@ async fn run_cosigner(
             if is_failing {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
-            add_checkpoint(node, charter, cosigner, &mut state, signed.clone()).await
+            add_checkpoint(node, cosigner, &mut state, signed.clone()).await
         };
         let result = tokio::select! {
             result = attempt => result,
@@ -136,7 +136,6 @@ async fn skip_proposals(proposal: &watch::Sender<Proposal>, index: usize) {
 
 async fn add_checkpoint(
     node: &Arc<Node>,
-    charter: &Charter,
     cosigner: &Cosigner,
     state: &mut CosignerState,
     mut signed: SignedCheckpoint,
@@ -147,10 +146,7 @@ async fn add_checkpoint(
     let mut result = loop {
         if let Some(signer) = &mut state.majority_signer {
             // After a failure the note is still sent, because the cosigner's keys may have changed.
-            match signer
-                .sign_checkpoint(node, charter, &signed.checkpoint)
-                .await
-            {
+            match signer.sign_checkpoint(node, &signed.checkpoint).await {
                 Ok(line) => signed.signatures.push(line),
                 Err(error) => signing_error = Some(error),
             }
@@ -160,8 +156,8 @@ async fn add_checkpoint(
             _ if !is_forbidden(&result) => break result,
             None => state.majority_signer = Some(MajoritySigner::default()),
             Some(signer) => {
+                signer.select_next_set();
                 signing_error.map_or(Ok(()), Err)?;
-                signer.exclude_newest_member();
                 break result;
             }
         }
