@@ -299,11 +299,16 @@ pub async fn import_newer_snapshot(
     let state = open_follower_state(path, log.get_genesis())?;
     log.update_replicas(state.get_registry().get_charter());
     let own_size = state.get_size();
+    let own_tree = read_applied_tree(&state)?.unwrap_or_default();
     drop(state);
     let is_faster = |size| is_snapshot_faster(own_size, size, min_lag);
     let Some(log_size) = log.probe_log_size(is_faster).await else {
         return Ok(());
     };
+    // A follower that has diverged keeps its state for the operator.
+    log.confirm_applied_tree(own_size, own_tree.compute_root())
+        .await
+        .map_err(std::io::Error::other)?;
     let description = log.request_snapshot(log_size).await?;
     if !is_faster(description.tree.size()) {
         return Ok(());

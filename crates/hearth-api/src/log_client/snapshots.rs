@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::select_ok;
-use hearth_io::wire::{encode, fetch_borsh};
+use hearth_io::wire::{check_status, encode, fetch_borsh, read_body};
 use hearth_store::{LiveRow, RowKey, StoreError};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -21,6 +21,8 @@ const SIZE_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// A page of 4 MiB at 0.5 Mbit/s.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(70);
+/// The first limit on the wait for a page's response headers. It doubles each time that it is exceeded.
+const FIRST_HEADER_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A replica that hashes its snapshot more slowly counts as failed.
 const MIN_ENTRIES_PER_SECOND: u64 = 50_000;
@@ -118,6 +120,7 @@ impl LogClient {
     ) -> io::Result<()> {
         let mut last_key: RowKey = KEY_BEFORE_ROWS;
         let mut failure_count = 0;
+        let mut header_timeout = FIRST_HEADER_TIMEOUT;
         loop {
             let urls = self.list_urls();
             let url = &urls[replica_index % urls.len()];
@@ -125,10 +128,18 @@ impl LogClient {
                 .http
                 .post(format!("{url}{SNAPSHOTS_PATH}/{raft_index}"));
             let request = request.body(encode(&last_key)).timeout(PAGE_TIMEOUT);
-            let page: Vec<LiveRow> = match fetch_borsh(request, 4 * MAX_BODY_BYTES).await {
+            let fetch_page = async {
+                let response = timeout(header_timeout, request.send()).await;
+                let response = response
+                    .inspect_err(|_| header_timeout = PAGE_TIMEOUT.min(2 * header_timeout))?;
+                let response = check_status(response.map_err(io::Error::other)?).await;
+                let body = read_body(response.map_err(io::Error::other)?, 4 * MAX_BODY_BYTES).await;
+                borsh::from_slice(&body.map_err(io::Error::other)?)
+            };
+            let page: Vec<LiveRow> = match fetch_page.await {
                 Ok(page) => page,
                 Err(error) if failure_count == PAGE_ROUND_COUNT * urls.len() => {
-                    return Err(io::Error::other(error));
+                    return Err(error);
                 }
                 Err(_) => {
                     failure_count += 1;

@@ -192,3 +192,47 @@ async fn replicas_that_are_replaced_in_turn_each_get_a_snapshot() {
     }
     cluster.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_diverged_follower_keeps_its_state() {
+    let mut cluster = start_cluster().await;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("state.redb");
+    let mut state = hearth_api::open_follower_state(&path, &cluster.network.genesis).unwrap();
+    let mut follower = LogFollower::resume(cluster.log.clone(), &state);
+    let page = follower.fetch_page().await;
+    state.apply_entry(&page.entries[0]).unwrap();
+    hearth_api::record_applied_leaves(&mut state, &[b"lost".to_vec()]).unwrap();
+    state.save().sync().unwrap();
+    let expected = state.get_store().hash_rows().unwrap();
+    drop(state);
+    let result = import_newer_snapshot(&cluster.log, &path, 100).await;
+    let rows = DiskStore::open(&path).unwrap().hash_rows().unwrap();
+    assert_eq!((result.is_ok(), rows), (false, expected));
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn silent_replicas_do_not_hold_the_download_of_rows() {
+    let mut cluster = start_cluster().await;
+    let description = cluster.log.request_snapshot(0).await.unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent_url = format!("http://{}", listener.local_addr().unwrap());
+    let leader_index = cluster.find_leader().await;
+    let mut overrides = UrlOverrides::default();
+    for index in (0..3).filter(|index| *index != leader_index) {
+        let url = cluster.urls[index].clone();
+        overrides.0.insert(url, silent_url.clone());
+    }
+    let log = LogClient::new(cluster.http.clone(), &cluster.network.genesis, overrides);
+    // Each download starts at a random replica.
+    let downloads = (0..8).map(|_| {
+        log.import_snapshot_rows(&description, |mut rows| {
+            rows.try_for_each(|row| row.map(drop))
+        })
+    });
+    let downloads = futures::future::try_join_all(downloads);
+    let result = tokio::time::timeout(std::time::Duration::from_secs(60), downloads).await;
+    result.unwrap().unwrap();
+    cluster.stop().await;
+}
