@@ -14,8 +14,8 @@ The product fails each restored script, so each is an expected failure. The loos
 | 24c158f1 | log/recovery_waits_for_unprobed_retired_replica | A log that resumes without an operator | log/given_up_amendment_stops_recovery | No leader after 40 s |
 | 8a538cfe | log/abandoned_voters_start_epoch, and the control of log/successive_accepted_losses | A founder that rejoins without an operator | log/given_up_amendment_stops_founder, for both | The founder serves no yank |
 
-The last two conflict with a deliberate rule: a minority of a charter cannot make a replica discard that charter. The looser scripts require that rule, so
-a fix must reconcile them, for example by counting the curators' signatures.
+The last two conflict with a deliberate rule: a minority of a charter cannot make a replica discard that charter. The looser scripts require that rule, and
+[no rule satisfies both](bugs/log/given_up_amendment_stops_recovery.md).
 
 ## The others
 
