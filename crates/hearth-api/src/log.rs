@@ -226,6 +226,9 @@ pub struct ReplicaStatus {
     /// The number of the last accepted loss of data, or 0. Terms start again in each epoch.
     #[serde(default)]
     pub epoch: u64,
+    /// The number of leaves that this loss has kept. Earlier versions omit it.
+    #[serde(default)]
+    pub epoch_base_size: u64,
     /// The replicas that vote. After an amendment it converges to the charter's.
     pub voter_ids: BTreeSet<u64>,
     /// Why the replica answers no query yet, or why its signatures do not count.

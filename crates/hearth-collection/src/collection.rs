@@ -13,6 +13,7 @@ use rayon::prelude::*;
 
 use crate::Source;
 use crate::replacement::Declarations;
+use crate::source::{DownloadCache, SourceOrigin};
 
 #[derive(Debug, thiserror::Error)]
 pub enum CollectionError {
@@ -31,7 +32,15 @@ pub struct Collection {
     objects: HashMap<ObjectId, Object>,
     root: TrieLink,
     sources: HashMap<BlobId, Source>,
+    pub(crate) skipped_downloads: Option<Arc<SkippedDownloads>>,
     pub(crate) declarations: Declarations,
+}
+
+/// The sources that were not downloaded, because a release has their blob ids.
+#[derive(Debug)]
+pub(crate) struct SkippedDownloads {
+    pub cache: DownloadCache,
+    pub blobs: HashMap<SourceOrigin, BlobRef>,
 }
 
 impl Collection {
@@ -71,6 +80,7 @@ impl Collection {
             objects,
             root,
             sources: HashMap::new(),
+            skipped_downloads: None,
             declarations: Declarations::default(),
         })
     }
@@ -88,6 +98,7 @@ impl Collection {
         let packages = packages.iter().map(|each| each.package.to_domain(domain));
         Ok(Cow::Owned(Self {
             sources: self.sources.clone(),
+            skipped_downloads: self.skipped_downloads.clone(),
             ..Self::from_packages(packages)?
         }))
     }
@@ -107,6 +118,7 @@ impl Collection {
             .map(|member| member.package.clone());
         Ok(Self {
             sources: self.sources,
+            skipped_downloads: self.skipped_downloads,
             declarations: self.declarations,
             ..Self::from_packages(members.chain(packages))?
         })

@@ -14,6 +14,7 @@ use hearth_core::{
 use hearth_io::Diagnostic;
 use rayon::prelude::*;
 
+use crate::collection::SkippedDownloads;
 use crate::definitions::{Definition, Definitions};
 use crate::logged_sources::SourceSearch;
 use crate::path_source::PathResolver;
@@ -292,8 +293,12 @@ impl CollectionDraft {
             sources,
             definitions,
             declarations,
+            cache,
+            released_blobs: mut blobs,
             ..
         } = self;
+        blobs.retain(|origin, _| !sources.contains_key(origin));
+        collection.skipped_downloads = Some(Arc::new(SkippedDownloads { cache, blobs }));
         collection.declarations = declarations;
         sources
             .into_values()

@@ -21,8 +21,10 @@ use hearth_verify::{CheckRelease, ReplacementTrailer};
 use rayon::prelude::*;
 use serde::Serialize;
 
+use crate::collection::SkippedDownloads;
 use crate::lost_outputs::list_lost_regressions;
 use crate::objects::{list_missing_objects, split_batches};
+use crate::source::{DownloadCache, SourceOrigin};
 use crate::trie_difference::TrieDifference;
 use crate::{Collection, RemovalPolicy, RemovedPackage};
 
@@ -94,6 +96,8 @@ pub enum PublishError {
         channel: ChannelName,
         packages: Vec<RemovedPackage>,
     },
+    #[error("the release is published, but the log has lost its source {}, which cannot be downloaded: {cause}", blob.id)]
+    LostSource { blob: BlobRef, cause: String },
     #[error(transparent)]
     Upload(#[from] UploadError),
     #[error(transparent)]
@@ -245,7 +249,12 @@ impl Publisher {
         options: &PublishOptions,
         on_upload: &mut impl FnMut(u64, u64),
     ) -> Result<Publication, PublishError> {
-        let (objects, removed_packages) = futures::try_join!(
+        let fetch_base_size = async {
+            let status = self.log.fetch_replica_status().await;
+            Ok(status.map_or(0, |status| status.epoch_base_size))
+        };
+        let (epoch_base_size, objects, removed_packages) = futures::try_join!(
+            fetch_base_size,
             list_missing_objects(&self.log, collection).err_into(),
             self.check_removals(collection, collection.get_root(), head, options),
         )?;
@@ -276,15 +285,64 @@ impl Publisher {
             .append_release(objects, collection.get_root(), head, options)
             .await?;
         // An accepted loss may have kept a recipe without its source.
-        if !publication.is_new && self.log.fetch_replica_status().await?.epoch > 0 {
+        let may_lack_sources = if publication.is_new {
+            let previous = head.state.releases.get(&options.channel);
+            previous.map_or(0, |(index, _)| *index) < epoch_base_size
+        } else {
+            self.log.fetch_replica_status().await?.epoch > 0
+        };
+        if may_lack_sources {
             self.upload_sources(collection, collection.list_sources(), head, on_upload)
                 .await?;
+            self.upload_skipped_downloads(collection, head).await?;
         }
         Ok(Publication {
             uploaded_recipe_count,
             removed_packages,
             ..publication
         })
+    }
+
+    fn create_uploader(&self, head: &ChannelHead) -> Uploader {
+        Uploader::new(self.http.clone(), &head.charter, |url| {
+            self.overrides.resolve_url(url)
+        })
+    }
+
+    /// Downloads and uploads those `url` sources of released recipes that the replicas lack. A failed
+    /// download does not keep the others out of the log.
+    async fn upload_skipped_downloads(
+        &self,
+        collection: &Collection,
+        head: &ChannelHead,
+    ) -> Result<(), PublishError> {
+        let Some(SkippedDownloads { cache, blobs }) = collection.skipped_downloads.as_deref()
+        else {
+            return Ok(());
+        };
+        let uploader = &self.create_uploader(head);
+        let http = &DownloadCache::create_http_client().map_err(|error| error.to_string());
+        let upload = async |(origin, blob): (&SourceOrigin, &BlobRef)| {
+            if !uploader.is_source_missing(blob.id).await {
+                return Ok(());
+            }
+            let create_error = |cause| PublishError::LostSource { blob: *blob, cause };
+            let http = http.clone().map_err(create_error)?;
+            let download = cache.download_source(&http, origin, false, drop).await;
+            let source = download.map_err(|error| create_error(error.to_string()))?;
+            if source.get_blob() != *blob {
+                return Err(create_error("its URL gives another blob".to_owned()));
+            }
+            let authorization = UploadAuthorization::sign(&self.network, &self.key, *blob);
+            let content = source.get_content().clone();
+            Ok(uploader.upload_source(authorization, content).await?)
+        };
+        let uploads = futures::stream::iter(Vec::from_iter(blobs.iter().map(upload)));
+        let results: Vec<_> = uploads
+            .buffer_unordered(MAX_CONCURRENT_UPLOADS)
+            .collect()
+            .await;
+        results.into_iter().collect()
     }
 
     async fn upload_sources(
@@ -294,9 +352,7 @@ impl Publisher {
         head: &ChannelHead,
         on_upload: &mut impl FnMut(u64, u64),
     ) -> Result<(), PublishError> {
-        let uploader = Uploader::new(self.http.clone(), &head.charter, |url| {
-            self.overrides.resolve_url(url)
-        });
+        let uploader = self.create_uploader(head);
         let uploads: Vec<_> = sources
             .into_iter()
             .map(|blob| self.upload_source(&uploader, collection, blob))

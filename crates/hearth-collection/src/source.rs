@@ -170,6 +170,7 @@ fn check_digest(expected: Sha256Digest, actual: Sha256Digest) -> Result<(), Sour
 
 /// Downloaded files, each named by its SHA-256. Beside each are the blob id that it gives, and a
 /// directory with an empty file for each URL that is known to have had this content.
+#[derive(Debug, Clone)]
 pub(crate) struct DownloadCache {
     directory: PathBuf,
 }

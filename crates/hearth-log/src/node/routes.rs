@@ -263,6 +263,7 @@ async fn get_status(State(node): NodeState) -> Json<ReplicaStatus> {
         leader_id: status.leader_id,
         term: status.term,
         epoch: node.epoch.get_number(),
+        epoch_base_size: node.epoch.get_epoch().map_or(0, |epoch| epoch.base.size),
         voter_ids: status.voter_ids,
         waiting_for: status.waiting_for.or_else(|| node.find_key_mismatch()),
         log_size: *node.size.borrow(),

@@ -280,8 +280,26 @@ impl Uploader {
         Ok(())
     }
 
+    /// Returns whether a majority of the replicas answers that it lacks blob `id`.
+    pub async fn is_source_missing(&self, id: BlobId) -> bool {
+        let majority = self.replicas.servers.len() / 2 + 1;
+        self.probe_replicas(id, StatusCode::NOT_FOUND, majority)
+            .await
+    }
+
     /// Returns whether `required_count` replicas hold blob `id`.
-    async fn has_replicas(&self, id: BlobId, mut required_count: usize) -> bool {
+    async fn has_replicas(&self, id: BlobId, required_count: usize) -> bool {
+        self.probe_replicas(id, StatusCode::OK, required_count)
+            .await
+    }
+
+    /// Returns whether `required_count` replicas answer a `HEAD` of blob `id` with `status`.
+    async fn probe_replicas(
+        &self,
+        id: BlobId,
+        status: StatusCode,
+        mut required_count: usize,
+    ) -> bool {
         let mut probes = FuturesUnordered::new();
         for server in &self.replicas.servers {
             let request = self
@@ -291,7 +309,7 @@ impl Uploader {
         }
         while required_count > 0 && probes.len() >= required_count {
             if let Some(Ok(response)) = probes.next().await {
-                required_count -= usize::from(response.status() == StatusCode::OK);
+                required_count -= usize::from(response.status() == status);
             }
         }
         required_count == 0

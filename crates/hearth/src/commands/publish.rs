@@ -413,6 +413,10 @@ pub(crate) fn convert_publish_error(error: PublishError) -> anyhow::Error {
             ExitStatus::InvalidInput,
             "set `platform` to one that `hearth roster show` lists",
         ),
+        PublishError::LostSource { .. } => (
+            ExitStatus::Unavailable,
+            "give the recipe a URL that serves the source, and publish again",
+        ),
         PublishError::InvalidRelease(_) => (ExitStatus::Refused, "publish a corrected release"),
         PublishError::Regressed {
             ref regressions, ..
