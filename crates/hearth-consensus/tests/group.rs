@@ -799,7 +799,8 @@ async fn a_founder_and_an_empty_replica_archive_segments_before_they_apply_any()
     let paths = [0, 1, 2].map(|id| group.get_directory(id).join(format!("{:020}.archive", 0)));
     for id in 0..2 {
         let directory = group.get_directory(id);
-        let (group_id, members) = (group.group_id, group.members[..3].to_vec());
+        let group_id = group.group_id;
+        let members = group.members[..3].to_vec();
         let commands = commands.clone().into_iter().map(|each| Ok(each.into()));
         let create =
             move || create_founder_directory(&directory, group_id, &members, &[].into(), commands);
