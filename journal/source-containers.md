@@ -39,3 +39,17 @@ Segments and headers were added later. In debug builds, one run each, 25 `.crate
 One of the 413 crates is newly refused, for two zstd fixtures that cannot be decoded. Precompressed `.br` files and deliberately corrupt fixtures need `allow.private_keys` too.
 
 **Tests.** crates/hearth-collection/tests/encoded_secrets.rs wraps keys in 240 seeded stacks of real encoders, intact, truncated and damaged. It also requires that each searchable stack passes without a key.
+
+## Rows with any separator
+
+**Problem.** The collector of runs lists the bytes that may separate lines. A key in `b'...'` lines, or after `REM`, passed, and hexadecimal was not decoded at all.
+
+| Option | Result |
+|---|---|
+| More separators in the collector of runs | a separator with letters looks like data to a collector that sees one byte at a time |
+| Join every long word | `echo DATA >>a_long_file_name` puts a word between the lines |
+| **Join the long words of one width, and take the first and last line by the text beside them** | chosen, in transcriptions.rs |
+
+- The same module decodes base32, hexadecimal and decimal rows, and escape sequences. Its results are guesses, so a decoder's error refuses nothing.
+- It works on a buffer that grows while rows continue, since a first line is known only from later ones. The buffer has 32 MiB at most, so a key at the end of a larger compressed value is missed.
+- Still missed: lines of varying width with letters between them, base85, dumps of little-endian words, and keys other than Hearth's in ELF files.

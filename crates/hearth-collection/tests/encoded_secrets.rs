@@ -262,6 +262,56 @@ fn key_is_refused_whenever_standard_tools_recover_it() {
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
+/// Shell commands that print the file `input` in rows.
+const TRANSCRIPTIONS: &[&str] = &[
+    r#"base64 -w $((N % 60 + 20)) input | sed "s/.*/  b'&'/""#,
+    "base64 input | sed 's/^/REM /'",
+    "base64 input | sed 's/^/X/'",
+    "base64 input | sed 's/.*/echo & >>the_encoded_archive_file.b64/'",
+    r"base64 input | sed 's/$/\&#13;/'",
+    r"base64 -w 60 input | sed 's|.*|<line>&</line>|' | tr -d '\n'",
+    "base64 input | cat -n",
+    "(printf 'let data = '; base64 -w 0 input) | fold | sed 's/$/ # more/'",
+    r"base64 input | sed 's/+/%2B/g; s|/|%2F|g; s/$/%0A/' | tr -d '\n'",
+    r"base64 -w 0 input | sed 's/+/\\u002B/g'",
+    "base32 -w $((N % 60 + 20)) input",
+    "basenc --base16 -w $((N % 50 * 2)) input",
+    "basenc --base16 -w 32 input | tr A-F a-f | sed 's/.*/data += \"&\";/'",
+    "od -v -A x -t x1z input",
+    "od -v -A n -t x1 input | sed -E 's/ (..)/0x\\1, /g'",
+    "od -v -A n -t x1 input | sed -E 's/ /\\\\x/g; s/.*/\"&\"/'",
+    "od -v -A n -t u1 input | sed -E 's/[0-9]+/&,/g'",
+    "python3 -c 'print(open(\"input\", \"rb\").read())'",
+];
+
+#[test]
+fn key_is_refused_in_any_transcription() {
+    let mut failures = Vec::new();
+    for (index, script) in TRANSCRIPTIONS.iter().enumerate() {
+        let random = &mut StdRng::seed_from_u64(index as u64);
+        for compressor in ["cat", "cat", "gzip -n", "gzip -n"] {
+            let layer = Layer {
+                encoding: &ENCODINGS[0],
+                number: random.random(),
+                other: Vec::new(),
+            };
+            let script = format!("{compressor} <input >other; mv other input; {script}");
+            let load_encoded = |bytes: &[u8]| load_source(&layer.run_script(&script, bytes));
+            let (_, file) = create_key_file(random);
+            if !load_encoded(&file).is_err_and(|error| error.contains("private")) {
+                failures.push(format!("published {} bytes of {script}", file.len()));
+            }
+            // An archive in some of these forms looks damaged to the collector of runs.
+            if compressor == "cat"
+                && let Err(error) = load_encoded(&create_random_bytes(random, 9_000))
+            {
+                failures.push(format!("refused {script} without a key: {error}"));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
 #[test]
 fn binary_key_is_refused_after_any_word_and_separator() {
     use base64::Engine;

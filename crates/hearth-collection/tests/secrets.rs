@@ -371,7 +371,7 @@ async fn binary_keys_and_netrc_passwords_are_refused() {
     let pem = format!("\u{feff}{}", format_key("PRIVATE KEY", "\r\n"));
     let encode_utf16 = |convert: fn(u16) -> [u8; 2]| pem.encode_utf16().flat_map(convert).collect();
     let pkcs12 = "308209cf 020103 30820985 06092a864886f70d010701 060b2a864886f70d010c0a01";
-    let secret_files: [(&str, Vec<u8>); 14] = [
+    let secret_files: [(&str, Vec<u8>); 15] = [
         ("old.gpg", decode_hex("9408 04 6b4f0000 16 0000 b4")),
         ("new.gpg", decode_hex("c508 06 6b4f0000 1b 0000 c2")),
         ("agent.key", b"(11:private-key(3:rsa(1:n257:".into()),
@@ -397,6 +397,7 @@ async fn binary_keys_and_netrc_passwords_are_refused() {
             format!("AGE-SECRET-KEY-1{}\n", "Q2".repeat(29)).into(),
         ),
         (".netrc", b"machine a login b password c".into()),
+        (".netrc", b"machine a login b#c password d".into()),
         ("_netrc", b"default\npassword\tc".into()),
     ];
     let public_files: [(&str, Vec<u8>); 8] = [

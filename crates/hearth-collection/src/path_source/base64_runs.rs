@@ -21,20 +21,24 @@ const BASE64: GeneralPurpose = GeneralPurpose::new(
     NO_PAD.with_decode_allow_trailing_bits(true),
 );
 /// The digits of both alphabets of RFC 4648.
-const IS_DIGIT: [bool; 256] = create_byte_set(b"+/-_");
+pub(super) const IS_DIGIT: [bool; 256] = create_byte_set(b"+/-_");
 const IS_DIGIT_OR_SEPARATOR: [bool; 256] = create_byte_set(b"+/-_\\\n\r \t\"'#*>");
 
 /// The result has the letters, the decimal digits and `others`.
-const fn create_byte_set(mut others: &[u8]) -> [bool; 256] {
+const fn create_byte_set(others: &[u8]) -> [bool; 256] {
     let mut table = [false; 256];
     let mut byte = 0u8;
     while byte < 128 {
         table[byte as usize] = byte.is_ascii_alphanumeric();
         byte += 1;
     }
-    while let [byte, rest @ ..] = others {
+    add_bytes(table, others)
+}
+
+pub(super) const fn add_bytes(mut table: [bool; 256], mut bytes: &[u8]) -> [bool; 256] {
+    while let [byte, rest @ ..] = bytes {
         table[*byte as usize] = true;
-        others = rest;
+        bytes = rest;
     }
     table
 }

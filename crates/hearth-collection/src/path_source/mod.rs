@@ -12,6 +12,7 @@ mod input;
 mod patterns;
 mod search;
 mod secrets;
+mod transcriptions;
 
 use std::ffi::OsStr;
 use std::io;

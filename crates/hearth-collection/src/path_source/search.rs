@@ -22,9 +22,12 @@ use super::containers::{
 };
 use super::input::{CHUNK_BYTES, Input};
 use super::secrets::{FileSecrets, KEY_WINDOW_BYTES, MemberNames};
+use super::transcriptions::{Transcription, TranscriptionCollector};
 
 /// The number of containers and encodings around a searched file. A `.tar.gz` has two.
 pub(super) const MAX_DEPTH: u32 = 12;
+/// The number of nested transcriptions that are decoded. A text such as `3333` decodes to itself.
+const MAX_TRANSCRIPTION_DEPTH: u32 = 3;
 /// The total size of what one file holds, over all levels.
 pub(super) const MAX_DECODED_BYTES: u64 = 32 << 30;
 /// A larger copy of a stream goes to a temporary file.
@@ -46,6 +49,7 @@ pub(crate) fn scan_file(path: &Path, mut contents: impl Read) -> io::Result<File
         secrets: FileSecrets::default(),
         remaining_bytes: &remaining_bytes,
         depth: 0,
+        transcription_depth: 0,
     };
     let unlimited_bytes = Cell::new(u64::MAX);
     let mut input = Input::new(&mut contents, &unlimited_bytes);
@@ -61,6 +65,7 @@ struct Search<'a> {
     remaining_bytes: &'a Cell<u64>,
     /// The number of containers and encodings around the current stream.
     depth: u32,
+    transcription_depth: u32,
 }
 
 /// The error at which a decoder has stopped.
@@ -243,6 +248,7 @@ impl Search<'_> {
         let mut window = Vec::new();
         let mut runs = RunCollector::default();
         let mut wide_runs = None;
+        let mut transcriptions = TranscriptionCollector::default();
         // The input from the first window with a signature.
         let mut spool = None;
         loop {
@@ -255,6 +261,7 @@ impl Search<'_> {
             self.secrets.scan_text(path, &window);
             runs.push_text(&window[overlap_bytes..], &mut self.visit_runs())?;
             self.scan_wide_text(path, &window, overlap_bytes, &mut wide_runs)?;
+            self.scan_transcriptions(transcriptions.push_text(&window[overlap_bytes..]))?;
             if let Some(spool) = &mut spool {
                 SpooledTempFile::write_all(spool, &window[overlap_bytes..])?;
             } else if overlap_bytes == 0 && is_zlib_header(&window)
@@ -269,7 +276,28 @@ impl Search<'_> {
         for runs in wide_runs.iter_mut().chain([&mut runs]) {
             runs.finish_run(&mut self.visit_runs())?;
         }
+        self.scan_transcriptions(transcriptions.finish())?;
         spool.map_or(Ok(false), |mut spool| self.scan_spool(&mut spool))
+    }
+
+    /// Each one may be a wrong guess, so the errors of decoders do not count.
+    fn scan_transcriptions(&mut self, transcriptions: Vec<Transcription>) -> io::Result<()> {
+        if self.transcription_depth == MAX_TRANSCRIPTION_DEPTH {
+            return Ok(());
+        }
+        let archive_error = self.secrets.archive_error.take();
+        self.transcription_depth += 1;
+        for transcription in transcriptions {
+            for start in transcription.value_starts {
+                let bytes = &transcription.bytes[start..];
+                self.secrets
+                    .scan_first_bytes(&bytes[..bytes.len().min(CHUNK_BYTES)]);
+            }
+            self.scan_member(b"", &mut &transcription.bytes[..])?;
+        }
+        self.transcription_depth -= 1;
+        self.secrets.archive_error = archive_error;
+        Ok(())
     }
 
     /// Every pattern is ASCII, so it removes the zeros. `runs` exists while consecutive windows have such text.

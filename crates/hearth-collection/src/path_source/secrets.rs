@@ -65,8 +65,10 @@ static AGE_KEY: LazyLock<Regex> =
 static AGENT_KEY: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?m-u)^Key: \((protected-)?private-key\s+\(").expect("the pattern is valid")
 });
+/// Readers differ on a `#` after the start of a line, so only a whole line is a comment.
 static NETRC_PASSWORD: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?m-u)^([^#\n]*\s)?password\s+\S").expect("the pattern is valid")
+    Regex::new(r#"(?mi-u)^[ \t]*(?:[^#\s][^\n]*\s)?["']?password["']?\s+\S"#)
+        .expect("the pattern is valid")
 });
 static PATCHED_PATH: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"(?m-u)^\+\+\+ ([^\t\n]+)").expect("the pattern is valid"));
@@ -189,7 +191,7 @@ fn contains_encoded_key(bytes: &[u8]) -> bool {
 }
 
 /// The base64 of a DER sequence, which may follow the `n` of `\n`, never counts as words.
-fn consists_of_words(text: &[u8]) -> bool {
+pub(super) fn consists_of_words(text: &[u8]) -> bool {
     if let [b'M', b'A'..=b'I', ..] = text.strip_prefix(b"n").unwrap_or(text) {
         return false;
     }

@@ -1,0 +1,351 @@
+//! Decodes bytes that a text spells out in rows, whatever separates the rows: base64, base32,
+//! hexadecimal, lists of decimal numbers, and escape sequences.
+//!
+//! Each result is a guess, since other text can look the same.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use data_encoding::{BASE32_NOPAD, BASE64_NOPAD, Encoding};
+use regex::bytes::{Captures, Match, Regex};
+
+use super::base64_runs::{IS_DIGIT, add_bytes};
+use super::secrets::consists_of_words;
+
+/// The length of the shortest key.
+const MIN_KEY_BYTES: usize = 48;
+/// The most text between two rows of one value.
+const MAX_SEPARATOR_BYTES: usize = 256;
+/// The fewest digits in each line of base64 or base32 but the first and the last.
+const MIN_LINE_WIDTH: usize = 16;
+/// A longer sequence of rows is decoded in parts.
+const MAX_BUFFER_BYTES: usize = 32 << 20;
+/// A value that continues has a row in so many bytes at the end of the buffer.
+const TAIL_BYTES: usize = 4 * MAX_SEPARATOR_BYTES;
+
+/// The data of a line of `xxd`, `hexdump -C` or `od -t x1`, a row of hexadecimal bytes, or one of decimal bytes.
+static NUMBER_ROW: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?mx-u)
+        ^H{6,8}:?(?:(?:\x20{1,2}HH\b){1,16}|(?:\x20HHHH\b){1,8}(?:\x20HH\b)?)
+        | \b(?:(?:0[xX])?HH[\s,:]*){8,}
+        | \b(?:[0-9]{1,3}\s*,\s*){8,}[0-9]{0,3}";
+    Regex::new(&pattern.replace('H', "[0-9A-Fa-f]")).expect("the pattern is valid")
+});
+const NUMERIC_ESCAPE_PATTERN: &str = r"(?:\\x|\\u00|%)([0-9A-Fa-f]{2})|&#([0-9]{2,3});";
+static NUMERIC_ESCAPE: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(NUMERIC_ESCAPE_PATTERN).expect("the pattern is valid"));
+
+/// Decoded bytes, with the indexes at which another value may start.
+#[derive(Default)]
+pub(super) struct Transcription {
+    pub(super) bytes: Vec<u8>,
+    pub(super) value_starts: Vec<usize>,
+}
+
+/// Keeps the text of a stream until no value continues at its end.
+#[derive(Default)]
+pub(super) struct TranscriptionCollector(Vec<u8>);
+
+impl TranscriptionCollector {
+    pub(super) fn push_text(&mut self, text: &[u8]) -> Vec<Transcription> {
+        self.0.extend_from_slice(text);
+        let tail_start = self.0.len().saturating_sub(TAIL_BYTES);
+        if self.0.len() < MAX_BUFFER_BYTES && has_row(&self.0[tail_start..]) {
+            return Vec::new();
+        }
+        let transcriptions = decode_text(&self.0);
+        self.0.drain(..tail_start);
+        transcriptions
+    }
+
+    pub(super) fn finish(self) -> Vec<Transcription> {
+        decode_text(&self.0)
+    }
+}
+
+fn has_row(text: &[u8]) -> bool {
+    find_long_words(text, is_digit).next().is_some()
+        || find_number_rows(text).next().is_some()
+        || NUMERIC_ESCAPE.is_match(text)
+}
+
+fn decode_text(text: &[u8]) -> Vec<Transcription> {
+    // This skips binary data quickly.
+    let is_text = |block: &[u8]| block.iter().all(|byte| (b'\t'..=b'~').contains(byte));
+    if text.len() < MIN_KEY_BYTES || !text.chunks_exact(MIN_LINE_WIDTH).any(is_text) {
+        return Vec::new();
+    }
+    let number_rows = find_number_rows(text);
+    let mut transcriptions =
+        join_rows(number_rows.map(|row| (row.range(), decode_numbers(row.as_bytes()))));
+    transcriptions.extend(join_rows(find_escaped_rows(text)));
+    for lines in list_columns(text) {
+        transcriptions.extend(decode_column(text, &lines));
+    }
+    transcriptions.retain(|transcription| transcription.bytes.len() >= MIN_KEY_BYTES);
+    transcriptions
+}
+
+/// Concatenates the bytes of adjacent `rows`, each with its range in the text.
+fn join_rows(rows: impl Iterator<Item = (Range<usize>, Vec<u8>)>) -> Vec<Transcription> {
+    let mut transcriptions = vec![Transcription::default()];
+    let mut previous_end = 0;
+    let mut previous_length = 0;
+    for (range, bytes) in rows {
+        if range.start > previous_end + MAX_SEPARATOR_BYTES {
+            transcriptions.push(Transcription::default());
+        }
+        let transcription = transcriptions.last_mut().expect("the list is not empty");
+        if bytes.len() != previous_length || bytes.len() >= MIN_KEY_BYTES {
+            transcription.value_starts.push(transcription.bytes.len());
+        }
+        previous_end = range.end;
+        previous_length = bytes.len();
+        transcription.bytes.extend(bytes);
+    }
+    transcriptions
+}
+
+fn parse_byte(digits: &[u8], radix: u32) -> Option<u8> {
+    u8::from_str_radix(str::from_utf8(digits).ok()?, radix).ok()
+}
+
+/// `row` is a match of [`NUMBER_ROW`].
+fn decode_numbers(row: &[u8]) -> Vec<u8> {
+    let words = row.split(|byte| !byte.is_ascii_alphanumeric());
+    let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
+    if row.contains(&b',')
+        && let Some(bytes) = words.iter().map(|word| parse_byte(word, 10)).collect()
+    {
+        return bytes;
+    }
+    let has_offset = matches!(words[..], [first, second, ..] if (6..=8).contains(&first.len()) && second.len() <= 4);
+    let pairs = words.iter().skip(has_offset.into());
+    let pairs = pairs.flat_map(|word| word.chunks_exact(2));
+    pairs.filter_map(|pair| parse_byte(pair, 16)).collect()
+}
+
+/// Returns each string literal, or else each line, that has a numeric escape sequence, without its escapes.
+fn find_escaped_rows(text: &[u8]) -> impl Iterator<Item = (Range<usize>, Vec<u8>)> {
+    static ESCAPE: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(&format!(r"(?-u){NUMERIC_ESCAPE_PATTERN}|\\(.)")).expect("the pattern is valid")
+    });
+    let decode_escape = |captures: &Captures| match [1, 2, 3].map(|index| captures.get(index)) {
+        [Some(digits), ..] => Vec::from_iter(parse_byte(digits.as_bytes(), 16)),
+        [_, Some(digits), _] => Vec::from_iter(parse_byte(digits.as_bytes(), 10)),
+        _ => match captures[3][0] {
+            b'n' => vec![b'\n'],
+            b'r' => vec![b'\r'],
+            b't' => vec![b'\t'],
+            byte => vec![byte],
+        },
+    };
+    let mut line_end = 0;
+    std::iter::from_fn(move || {
+        let index = NUMERIC_ESCAPE.find_at(text, line_end)?.start();
+        let is_boundary = |byte: &u8| !(b' '..=b'~').contains(byte);
+        let line_start = text[..index].iter().rposition(is_boundary);
+        let line_start = line_start.map_or(0, |index| index + 1);
+        let length = text[index..].iter().position(is_boundary);
+        line_end = length.map_or(text.len(), |length| index + length);
+        let range = match memchr::memchr2(b'"', b'\'', &text[line_start..index]) {
+            Some(offset) => {
+                let length = memchr::memrchr(text[line_start + offset], &text[index..line_end]);
+                line_start + offset + 1..length.map_or(line_end, |length| index + length)
+            }
+            None => line_start..line_end,
+        };
+        let bytes = ESCAPE.replace_all(&text[range.clone()], decode_escape);
+        Some((range, bytes.into_owned()))
+    })
+}
+
+fn is_digit(byte: u8) -> bool {
+    IS_DIGIT[usize::from(byte)]
+}
+
+fn is_number_byte(byte: u8) -> bool {
+    const IS_NUMBER_BYTE: [bool; 256] =
+        add_bytes([false; 256], b"0123456789ABCDEFabcdefxX,: \t\r\n");
+    IS_NUMBER_BYTE[usize::from(byte)]
+}
+
+/// Returns the longest range around `index` whose bytes satisfy `is_member`.
+fn find_word(text: &[u8], index: usize, is_member: impl Fn(u8) -> bool) -> Range<usize> {
+    let preceding = text[..index].iter().rev();
+    let following = text[index..].iter();
+    index - preceding.take_while(|byte| is_member(**byte)).count()
+        ..index + following.take_while(|byte| is_member(**byte)).count()
+}
+
+/// Returns the ranges of at least [`MIN_LINE_WIDTH`] bytes that satisfy `is_member`. It reads few of the other bytes.
+fn find_long_words(
+    text: &[u8],
+    is_member: impl Fn(u8) -> bool,
+) -> impl Iterator<Item = Range<usize>> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        while let Some(index) = text
+            .get(start..start + MIN_LINE_WIDTH)?
+            .iter()
+            .rposition(|byte| !is_member(*byte))
+        {
+            start += index + 1;
+        }
+        let word = find_word(text, start, &is_member);
+        start = word.end;
+        Some(word)
+    })
+}
+
+/// Returns the matches of [`NUMBER_ROW`], which is too slow for the whole text.
+fn find_number_rows(text: &[u8]) -> impl Iterator<Item = Match<'_>> {
+    let ranges = find_long_words(text, is_number_byte);
+    let ranges = ranges.filter(|range| text[range.clone()].trim_ascii().len() > 8);
+    ranges.flat_map(|mut range| {
+        let text = &text[..text.len().min(range.end + 1)];
+        std::iter::from_fn(move || {
+            NUMBER_ROW
+                .find_at(text, range.start)
+                .inspect(|row| range.start = row.end())
+        })
+    })
+}
+
+/// Returns the sequences of long words that have one width, and at most a separator between them.
+fn list_columns(text: &[u8]) -> Vec<Vec<Range<usize>>> {
+    let mut columns = Vec::new();
+    let mut open_columns = BTreeMap::<usize, Vec<Range<usize>>>::new();
+    let has_key_length =
+        |lines: &[Range<usize>]| (lines.len() + 1) * lines[0].len() > MIN_KEY_BYTES * 4 / 3;
+    for word in find_long_words(text, is_digit) {
+        let lines = open_columns.entry(word.len()).or_default();
+        if lines
+            .last()
+            .is_some_and(|line| word.start > line.end + MAX_SEPARATOR_BYTES)
+        {
+            columns.extend(has_key_length(lines).then(|| lines.clone()));
+            lines.clear();
+        }
+        lines.push(word);
+    }
+    columns.extend(
+        open_columns
+            .into_values()
+            .filter(|lines| has_key_length(lines)),
+    );
+    columns
+}
+
+fn count_equal_bytes<'a>(
+    left: impl IntoIterator<Item = &'a u8>,
+    right: impl IntoIterator<Item = &'a u8>,
+) -> usize {
+    let pairs = left.into_iter().zip(right).take(MAX_SEPARATOR_BYTES);
+    pairs.take_while(|(left, right)| left == right).count()
+}
+
+/// Returns the word at one of `indexes` with the highest positive score, and the first among equals.
+fn select_word(
+    text: &[u8],
+    indexes: impl DoubleEndedIterator<Item = usize>,
+    compute_score: impl Fn(&Range<usize>) -> usize,
+) -> Option<&[u8]> {
+    let ends_word = |index: &usize| {
+        is_digit(text[*index]) && text.get(index + 1).is_none_or(|byte| !is_digit(*byte))
+    };
+    let words = indexes.rev().filter(ends_word);
+    let word = words
+        .map(|index| find_word(text, index, is_digit))
+        .max_by_key(&compute_score)?;
+    (compute_score(&word) > 0).then(|| &text[word])
+}
+
+/// `lines` have one width. A first and a last line of another width have the same text beside them.
+fn decode_column(text: &[u8], lines: &[Range<usize>]) -> Vec<Transcription> {
+    // Most identifiers have no decimal digit.
+    let has_decimal_digit = |line: &Range<usize>| text[line.clone()].iter().any(u8::is_ascii_digit);
+    if !lines.iter().any(has_decimal_digit) {
+        return Vec::new();
+    }
+    let words = Vec::from_iter(lines.iter().map(|line| &text[line.clone()]));
+    let first = &lines[0];
+    let last = &lines[lines.len() - 1];
+    // Digits that every line has at its start or its end may belong to the separator.
+    let count_common_digits = |count: fn(&[u8], &[u8]) -> usize| {
+        let counts = words.windows(2).map(|pair| count(pair[0], pair[1]));
+        counts
+            .min()
+            .filter(|count| *count < first.len() / 2)
+            .unwrap_or(0)
+    };
+    let prefix = &words[0][..count_common_digits(|left, right| count_equal_bytes(left, right))];
+    let suffix_length =
+        count_common_digits(|left, right| count_equal_bytes(left.iter().rev(), right.iter().rev()));
+    let suffix = &words[0][first.len() - suffix_length..];
+    let digits = words.concat();
+    let is_base32 = digits
+        .iter()
+        .all(|digit| matches!(digit, b'A'..=b'Z' | b'2'..=b'7'));
+    let has_both_cases =
+        digits.iter().any(u8::is_ascii_lowercase) && digits.iter().any(u8::is_ascii_uppercase);
+    if !is_base32 && (!has_both_cases || consists_of_words(&digits)) {
+        return Vec::new();
+    }
+    let indexes = first.start.saturating_sub(MAX_SEPARATOR_BYTES)..first.start;
+    let first_line = select_word(text, indexes.rev(), |word| {
+        count_equal_bytes(&text[word.end..], &text[first.end..])
+    });
+    let indexes = last.end..text.len().min(last.end + MAX_SEPARATOR_BYTES + last.len());
+    let last_line = select_word(text, indexes, |word| {
+        1 + count_equal_bytes(
+            text[..word.start].iter().rev(),
+            text[..last.start].iter().rev(),
+        )
+    });
+    // `base64_runs` decodes these.
+    let is_plain_base64 = !is_base32
+        && match lines {
+            [line] => last_line.is_none() || text.get(line.end) == Some(&b'='),
+            _ => lines
+                .windows(2)
+                .all(|pair| text[pair[0].end..pair[1].start].trim_ascii().is_empty()),
+        };
+    let mut affixes = Vec::from_iter((!is_plain_base64).then_some((&[][..], &[][..])));
+    affixes.extend((prefix.len() + suffix.len() > 0).then_some((prefix, suffix)));
+    let mut transcriptions = Vec::new();
+    for (prefix, suffix) in affixes {
+        for first_line in [None].into_iter().chain(first_line.map(Some)) {
+            let lines = first_line.iter().chain(&words).chain(&last_line);
+            let lines = lines.map(|line| line.strip_prefix(prefix).unwrap_or(line));
+            let lines = lines.map(|line| line.strip_suffix(suffix).unwrap_or(line));
+            let encoding = if is_base32 {
+                &BASE32_NOPAD
+            } else {
+                &BASE64_NOPAD
+            };
+            transcriptions.push(Transcription {
+                bytes: decode_digits(encoding, lines.flatten().copied()),
+                value_starts: Vec::new(),
+            });
+        }
+    }
+    transcriptions
+}
+
+/// Decodes `digits` up to the first invalid one.
+fn decode_digits(encoding: &Encoding, digits: impl Iterator<Item = u8>) -> Vec<u8> {
+    let mut digits = Vec::from_iter(digits.map(|digit| match digit {
+        b'-' => b'+',
+        b'_' => b'/',
+        digit => digit,
+    }));
+    // Eight digits are a whole number of bytes in both encodings.
+    digits.resize(digits.len().next_multiple_of(8), b'A');
+    let mut bytes = vec![0; digits.len() * encoding.bit_width() / 8];
+    if let Err(partial) = encoding.decode_mut(&digits, &mut bytes) {
+        bytes.truncate(partial.written);
+    }
+    bytes
+}
