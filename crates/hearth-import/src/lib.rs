@@ -19,6 +19,8 @@ mod template;
 mod toolchain;
 mod verify;
 
+use std::path::Path;
+
 pub use archive::{Archive, FileDifference, read_tar_gz, read_zip};
 pub use importer::{ImportReport, ImportedPackage, Importer};
 pub use index_server::create_index_router;
@@ -48,4 +50,18 @@ fn is_inside_project(path: &str) -> bool {
     !path.starts_with(['/', '~'])
         && !path.contains([':', '\\', '%', '$'])
         && !path.split('/').any(|component| component == "..")
+}
+
+/// Like [`is_inside_project`], and also follows the symlinks beside the lock file `lock_path`.
+fn resolves_inside_project(lock_path: &Path, path: &str) -> bool {
+    let root = lock_path.with_file_name(".");
+    let mut ancestors = Path::new(path).ancestors().map(|path| root.join(path));
+    let is_below_root = |path: &Path| {
+        let paths = path.canonicalize().ok().zip(root.canonicalize().ok());
+        paths.is_some_and(|(path, root)| path.starts_with(root))
+    };
+    is_inside_project(path)
+        && ancestors
+            .find(|path| path.symlink_metadata().is_ok())
+            .is_none_or(|path| is_below_root(&path))
 }

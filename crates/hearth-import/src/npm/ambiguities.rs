@@ -2,7 +2,9 @@
 //!
 //! npm reads each entry as the package's manifest, so any field can have an effect. It also resolves
 //! each dependency that its entry does not satisfy, and then compares only the versions with the lock.
+//! The result can replace any entry in a directory of that name.
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::LazyLock;
 
@@ -11,8 +13,8 @@ use regex::Regex;
 use serde_json::{Map, Value};
 
 use super::lock::MODULE_DIRECTORY;
-use crate::is_inside_project;
 use crate::request::is_valid_name;
+use crate::{OUTSIDE_PROJECT_REASON, is_inside_project, resolves_inside_project};
 
 /// What `Shrinkwrap.metaFromNode` of npm 11 writes.
 const KNOWN_FIELDS: [&str; 29] = [
@@ -82,6 +84,14 @@ static RANGE: LazyLock<Regex> = LazyLock::new(|| {
     .expect("the pattern is valid")
 });
 
+/// The paths of a lock: a directory, and packages below it. The group is the entry that contains a package.
+static ENTRY_PATH: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^(?:(.+)/)?node_modules/(?:@[^/]+/)?[^/@][^/]*$").expect("the pattern is valid")
+});
+/// The glob of a workspace that has no syntax to leave the project, apart from `..`.
+static PLAIN_GLOB: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^!?[\w@.*/ -]+$").expect("the pattern is valid"));
+
 pub(crate) struct Ambiguity {
     pub name: String,
     pub version: String,
@@ -90,6 +100,8 @@ pub(crate) struct Ambiguity {
 
 struct Checker<'a> {
     packages: &'a Map<String, Value>,
+    /// The paths of the packages, by the name of their directory in lower case, as npm compares it.
+    paths_by_name: &'a HashMap<String, Vec<&'a str>>,
     ambiguities: Vec<Ambiguity>,
 }
 
@@ -111,6 +123,31 @@ fn parse_alias(specifier: &str) -> Option<(&str, &str)> {
     let text = specifier.strip_prefix("npm:")?;
     let parts = text.rsplit_once('@').filter(|(name, _)| !name.is_empty());
     Some(parts.unwrap_or((text, "")))
+}
+
+/// Whether `version` satisfies npm's `range`. It is false for a syntax that Cargo lacks, such as `1 - 2`.
+fn satisfies_range(version: &str, range: &str) -> bool {
+    let Ok(version) = semver::Version::parse(version) else {
+        return false;
+    };
+    range.split("||").any(|alternative| {
+        let comparators = alternative.split_whitespace().map(|text| {
+            let is_bare = text.starts_with(|character: char| character.is_ascii_digit());
+            format!("{}{text}", if is_bare { "=" } else { "" })
+        });
+        let text = Vec::from_iter(comparators).join(",");
+        semver::VersionReq::parse(&text).is_ok_and(|requirement| requirement.matches(&version))
+    })
+}
+
+/// Whether each glob in `workspaces` of `manifest` can only match paths inside the project.
+fn has_only_inner_workspaces(manifest: &Value) -> bool {
+    let workspaces = &manifest["workspaces"];
+    let is_inner = |glob: &str| PLAIN_GLOB.is_match(glob) && !glob.contains("..");
+    match workspaces.get("packages").unwrap_or(workspaces) {
+        Value::Array(globs) => globs.iter().all(|glob| glob.as_str().is_some_and(is_inner)),
+        value => value.is_null(),
+    }
 }
 
 /// Returns the path in the lock that `relative_path` has in `directory`.
@@ -139,6 +176,42 @@ impl<'a> Checker<'a> {
                 .to_string(),
             reason,
         });
+    }
+
+    fn list_paths(&self, name: &str) -> &'a [&'a str] {
+        let paths = self.paths_by_name.get(&name.to_lowercase());
+        paths.map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether npm puts the package `path` into the tree that [`Self::find_dependency`] assumes.
+    fn is_in_tree(&self, path: &str) -> bool {
+        let has_parent = ENTRY_PATH.captures(path).is_some_and(|captures| {
+            captures.get(1).is_none_or(|parent| {
+                let entry = self.packages.get(parent.as_str());
+                entry.is_some_and(|entry| entry["link"] != true)
+            })
+        });
+        let mut paths = self.list_paths(get_directory_name(path)).iter();
+        has_parent && paths.all(|other| *other == path || !other.eq_ignore_ascii_case(path))
+    }
+
+    /// Whether npm keeps the entry `path` for a dependency that selects it, or else resolves the
+    /// dependency to a source that each entry of that name has too.
+    fn keeps_sources(&self, directory: &str, name: &str, specifier: &str, path: &str) -> bool {
+        let range = parse_alias(specifier).map_or(specifier, |(_, range)| range);
+        let entry = &self.packages[path];
+        let target = entry["resolved"].as_str().filter(|_| entry["link"] == true);
+        let target = target.and_then(|path| self.packages.get(path));
+        let version = target.unwrap_or(entry)["version"].as_str();
+        let has_same_source = |other: &&str| {
+            self.packages[*other]["link"] != true
+                && self.selects_entry(directory, name, specifier, other)
+        };
+        !is_registry_specifier(range)
+            || matches!(range, "" | "*")
+            || self.list_paths(name) == [path]
+            || satisfies_range(version.unwrap_or_default(), range)
+            || self.list_paths(name).iter().all(has_same_source)
     }
 
     /// Returns the path of the entry that Node.js loads as `name` in `directory`.
@@ -203,13 +276,49 @@ impl<'a> Checker<'a> {
                 let is_locked = specifier.as_str().is_some_and(|specifier| match path {
                     Some(path) if !is_misplaced(path) => {
                         self.selects_entry(directory, name, specifier, path)
+                            && self.keeps_sources(directory, name, specifier, path)
                     }
-                    _ => is_valid_name(name) && is_registry_specifier(specifier),
+                    _ => {
+                        // Only an entry above `directory` can be replaced.
+                        let mut paths = self.list_paths(name).iter().filter(|path| {
+                            let parent = path.rsplit_once(MODULE_DIRECTORY).unwrap_or_default().0;
+                            Path::new(directory).starts_with(parent)
+                        });
+                        is_valid_name(name)
+                            && is_registry_specifier(specifier)
+                            && paths
+                                .all(|path| self.selects_entry(directory, name, specifier, path))
+                    }
                 });
                 if !is_locked {
                     let reason = format!("`{field}` of {origin} can select other contents");
                     self.report_entry(path.unwrap_or(name), reason);
                 }
+            }
+        }
+    }
+
+    /// npm links a workspace that has an entry, also instead of a package. An outer directory that
+    /// nothing links is otherwise a leftover of `npm link`.
+    fn check_workspaces(&mut self, manifest: &Value) {
+        if has_only_inner_workspaces(manifest) {
+            return;
+        }
+        for path in self.packages.keys().filter(|path| !is_inside_project(path)) {
+            self.report_entry(path, OUTSIDE_PROJECT_REASON.to_owned());
+        }
+    }
+
+    /// A package.json also has the settings of any tool, so an unknown field counts only if it has
+    /// the name and the type of those with which installers alter packages.
+    fn check_manifest_fields(&mut self, manifest: &Value) {
+        for (field, value) in manifest.as_object().into_iter().flatten() {
+            if (field.ends_with("Dependencies") || field == "packageExtensions")
+                && value.as_object().is_some_and(|table| !table.is_empty())
+                && !KNOWN_FIELDS.contains(&field.as_str())
+                && field != "bundledDependencies"
+            {
+                self.report_entry("", format!("package.json has the unknown field {field:?}"));
             }
         }
     }
@@ -244,8 +353,8 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// `value` is the override of the package `name` in the project's package.json.
-    fn check_override(&mut self, name: &str, value: &Value) {
+    /// `value` is the override of the package `name` in `manifest`, the project's package.json.
+    fn check_override(&mut self, manifest: &Value, name: &str, value: &Value) {
         if let Value::Object(overrides) = value {
             for (key, value) in overrides {
                 let parts = key
@@ -253,23 +362,25 @@ impl<'a> Checker<'a> {
                     .skip(1)
                     .find(|(_, character)| *character == '@');
                 let child_name = parts.map_or(key.as_str(), |(index, _)| &key[..index]);
-                self.check_override(if key == "." { name } else { child_name }, value);
+                self.check_override(manifest, if key == "." { name } else { child_name }, value);
+                // The specifier in a key is the default of its value.
+                if let Some((index, _)) = parts
+                    && !is_registry_specifier(&key[index + 1..])
+                {
+                    self.check_override(manifest, child_name, &key[index + 1..].into());
+                }
             }
             return;
         }
         let specifier = value.as_str().unwrap_or_default();
         // `$NAME` stands for the specifier of the project's own dependency on NAME.
-        if specifier.strip_prefix('$') == Some(name) {
-            return;
-        }
-        let packages = self.packages;
-        for path in packages
-            .keys()
-            .filter(|path| path.contains(MODULE_DIRECTORY))
-        {
-            if get_directory_name(path).eq_ignore_ascii_case(name)
-                && !self.selects_entry("", name, specifier, path)
-            {
+        let specifiers = match specifier.strip_prefix('$') {
+            Some(reference) => DEPENDENCY_FIELDS.map(|field| manifest[field][reference].as_str()),
+            None => [Some(specifier), None, None, None],
+        };
+        for path in self.list_paths(name) {
+            let mut specifiers = specifiers.iter().flatten();
+            if !specifiers.all(|specifier| self.selects_entry("", name, specifier, path)) {
                 let reason = "`overrides` of package.json can select other contents";
                 self.report_entry(path, reason.to_owned());
             }
@@ -287,12 +398,18 @@ pub(crate) fn list_ambiguities(file: &TomlFile) -> Result<Vec<Ambiguity>, Diagno
     let Some(packages) = lock["packages"].as_object() else {
         return Ok(Vec::new());
     };
+    let is_package = |path: &str| path.contains(MODULE_DIRECTORY);
+    let mut paths_by_name = HashMap::<_, Vec<_>>::new();
+    for path in packages.keys().filter(|path| is_package(path)) {
+        let name = get_directory_name(path).to_lowercase();
+        paths_by_name.entry(name).or_default().push(path.as_str());
+    }
     let mut checker = Checker {
         packages,
+        paths_by_name: &paths_by_name,
         ambiguities: Vec::new(),
     };
     checker.check_legacy_section("", &lock);
-    let is_package = |path: &str| path.contains(MODULE_DIRECTORY);
     for (path, entry) in packages {
         let is_known = |field: &str| match field {
             "integrity" | "resolved" => is_package(path) || entry["link"] == true,
@@ -303,10 +420,17 @@ pub(crate) fn list_ambiguities(file: &TomlFile) -> Result<Vec<Ambiguity>, Diagno
             checker.report_entry(path, format!("its entry has the unknown field {field:?}"));
         }
         // A directory outside the project is not covered itself.
-        if is_inside_project(path) {
-            checker.check_dependencies(path, entry, &format!("the entry {path:?}"));
+        if !is_inside_project(path) {
+            continue;
+        }
+        checker.check_dependencies(path, entry, &format!("the entry {path:?}"));
+        if is_package(path) && !checker.is_in_tree(path) {
+            checker.report_entry(path, format!("npm does not install a package at {path:?}"));
+        } else if !is_package(path) && !resolves_inside_project(&file.path, path) {
+            checker.report_entry(path, OUTSIDE_PROJECT_REASON.to_owned());
         }
     }
+    checker.check_workspaces(&lock["packages"][""]);
     if !["package-lock.json", "npm-shrinkwrap.json"]
         .iter()
         .any(|name| file.path.ends_with(name))
@@ -323,7 +447,9 @@ pub(crate) fn list_ambiguities(file: &TomlFile) -> Result<Vec<Ambiguity>, Diagno
             let manifest = parse_json(&TomlFile::read(&path)?)?;
             checker.check_dependencies(directory, &manifest, &format!("{relative_path:?}"));
             if directory.is_empty() {
-                checker.check_override("", &manifest["overrides"]);
+                checker.check_override(&manifest, "", &manifest["overrides"]);
+                checker.check_workspaces(&manifest);
+                checker.check_manifest_fields(&manifest);
             }
         }
     }

@@ -66,6 +66,81 @@ fn npm_entries_that_escape_the_comparison_do_not_pass() {
     assert!(cases.is_empty(), "{cases:#?}");
 }
 
+/// Whether the lock with `packages` can pass beside `manifest`, and beside `vendor`, a symlink out of the project.
+fn can_project_pass(manifest: &Value, packages: &Value) -> bool {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("package-lock.json");
+    fs_err::write(&path, format_npm_lock(packages)).unwrap();
+    fs_err::write(path.with_file_name("package.json"), manifest.to_string()).unwrap();
+    std::os::unix::fs::symlink("..", path.with_file_name("vendor")).unwrap();
+    LockFile::read(&path).is_ok_and(|lock| lock.entries.values().flatten().all(Result::is_ok))
+}
+
+#[test]
+fn npm_project_passes_only_if_no_source_can_replace_an_entry() {
+    let url = "http://127.0.0.1/a.tgz";
+    let create_entry = |name: &str, version: &str, dependencies: Value| {
+        let integrity = format_integrity(1);
+        json!({"name": name, "version": version, "integrity": integrity, "dependencies": dependencies})
+    };
+    let entry = create_entry("a", "1.0.0", json!({}));
+    let mut url_entry = entry.clone();
+    url_entry["resolved"] = json!(url);
+    let create_alias_lock = |specifier: &str| {
+        json!({
+            "node_modules/a": create_entry("a", "2.0.0", json!({})),
+            "node_modules/b": create_entry("b", "1.0.0", json!({"a": specifier})),
+            "node_modules/b/node_modules/a": create_entry("c", "1.0.0", json!({})),
+        })
+    };
+    let create_link =
+        |path: &str| json!({"node_modules/a": {"link": true, "resolved": path}, path: {}});
+    let leftover_lock = json!({"node_modules/a": entry, "../a": {"version": "1.0.0"}});
+    let nested_lock = json!({"node_modules/a": url_entry, "node_modules/a/node_modules/a": entry});
+    let create_reference =
+        |specifier: &str| json!({"dependencies": {"a": specifier}, "overrides": {"a": "$a"}});
+    for (manifest, packages) in [
+        (json!({}), &create_alias_lock("npm:c@^1.0.0")),
+        (json!({}), &create_alias_lock("npm:c@0.9 || >=1 <2")),
+        (json!({"jest": {"a": url}}), &create_link("packages/a")),
+        (json!({"workspaces": ["./packages/*"]}), &leftover_lock),
+        (create_reference("^1"), &nested_lock),
+    ] {
+        assert!(
+            can_project_pass(&manifest, packages),
+            "{manifest} {packages}"
+        );
+    }
+    for (manifest, packages) in [
+        (json!({}), &create_alias_lock("npm:c@2")),
+        (json!({}), &create_link("vendor/a")),
+        (json!({}), &json!({"node_modules/node_modules/a": entry})),
+        (json!({}), &json!({"node_modules/@b/node_modules/a": entry})),
+        (json!({}), &json!({"packages/node_modules/a": entry})),
+        (json!({}), &json!({"my_node_modules/a": entry})),
+        (
+            json!({}),
+            &json!({"node_modules/a": entry, "node_modules/A": entry}),
+        ),
+        (json!({"workspaces": ["../a"]}), &leftover_lock),
+        (
+            json!({"workspaces": {"packages": [".{.,}/a"]}}),
+            &leftover_lock,
+        ),
+        (
+            json!({"patchedDependencies": {"a": "a.patch"}}),
+            &leftover_lock,
+        ),
+        (json!({"overrides": {format!("a@{url}"): {}}}), &nested_lock),
+        (create_reference(url), &nested_lock),
+    ] {
+        assert!(
+            !can_project_pass(&manifest, packages),
+            "{manifest} {packages}"
+        );
+    }
+}
+
 #[test]
 fn legacy_section_must_equal_the_entries() {
     let entry = json!({"version": "1.0.0", "integrity": format_integrity(1)});
