@@ -8,7 +8,7 @@ use hearth_core::{ChannelName, PackageName};
 use hearth_evidence::PartialCopy;
 use hearth_io::{CancellationToken, SourceLocation};
 use hearth_transfer::run_blocking;
-use hearth_verify::{ClientState, Query, Verifier};
+use hearth_verify::{CheckRelease, ClientState, Query, Verifier, get_check_name};
 use tokio::sync::watch;
 
 use crate::share::SCAN_INTERVAL;
@@ -52,6 +52,27 @@ impl Client {
             }
         }
         Ok(selection)
+    }
+
+    /// Returns the queries for the checks of the releases of `selection` in `copy`. Only a check shows
+    /// that a package is not replaced.
+    fn list_check_queries(&self, copy: &PartialCopy, selection: &Selection) -> Vec<Query> {
+        let mut queries = Vec::new();
+        for (channel, release_sequence) in selection.keys() {
+            let query = Query {
+                release_sequence: *release_sequence,
+                ..Query::new(channel.clone(), [])
+            };
+            let verifier = self.create_verifier(ClientState::default(), query);
+            let bundle = copy.assemble_bundle(&verifier.create_request()).ok();
+            let graph = bundle.and_then(|bundle| verifier.verify_bundle(&bundle).ok());
+            let checks = graph.map(|graph| CheckRelease::list_from_release(&graph.release));
+            queries.extend(checks.into_iter().flatten().map(|check| Query {
+                release_sequence: Some(check.sequence),
+                ..Query::new(check.channel, [get_check_name().clone()])
+            }));
+        }
+        queries
     }
 
     fn create_verifier(&self, state: ClientState, query: Query) -> Verifier {
@@ -170,17 +191,30 @@ impl SharedEvidence {
         let mut head_request = head_verifier.create_request();
         head_request.min_size = previous.as_ref().map_or(0, PartialCopy::get_size);
         let mut requests = vec![head_request.clone()];
+        let create_request = |query| {
+            let verifier = self.client.create_verifier(ClientState::default(), query);
+            verifier.create_request()
+        };
         for ((channel, release_sequence), names) in &self.selection {
             let query = Query {
                 release_sequence: *release_sequence,
                 ..Query::new(channel.clone(), names.iter().cloned())
             };
-            let verifier = self.client.create_verifier(ClientState::default(), query);
-            requests.push(verifier.create_request());
+            requests.push(create_request(query));
         }
-        let copy =
-            PartialCopy::fetch_ranges(&self.client.http, source, requests, previous.as_ref())
-                .await?;
+        let http = &self.client.http;
+        let mut copy =
+            PartialCopy::fetch_ranges(http, source, requests.clone(), previous.as_ref()).await?;
+        let inputs = (self.client.clone(), copy.clone(), self.selection.clone());
+        let check_queries = run_blocking(move || {
+            let (client, copy, selection) = inputs;
+            client.list_check_queries(&copy, &selection)
+        })
+        .await;
+        if !check_queries.is_empty() {
+            requests.extend(check_queries.into_iter().map(create_request));
+            copy = PartialCopy::fetch_ranges(http, source, requests, Some(&copy)).await?;
+        }
         let head_verifier = head_verifier.clone();
         run_blocking(move || {
             head_verifier.verify_bundle(&copy.assemble_bundle(&head_request)?)?;

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: R5, docs/replacements.md#later-releases (a release that follows one whose key was replaced is refused if it has the unfixed version).
 # Trigger: `stable` has a promoted fix. Only the key of `stable` is rotated, which gives it a trust domain of its own.
 #   The new key publishes the packages that `stable` had, with the unfixed library.

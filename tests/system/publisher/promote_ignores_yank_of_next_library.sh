@@ -1,5 +1,5 @@
 #!/bin/bash
-# CI: skipped, it is slow
+# CI: required
 # Promise: U4, R14 (`promote` refuses if a yank on the target would cover a package that is installable there).
 # Trigger: library 2 is yanked on `stable`, which has returned to library 1. `stable` then gets the replacement 1-p1, and yanks library 1.
 #   `staging` returns to library 2, and is promoted.

@@ -88,9 +88,7 @@ pub(crate) async fn keep_channel_fixes(
         .releases
         .get(channel)
         .map(|(_, release)| &release.body)
-        .filter(|release| {
-            release.domain == domain && ReplacementTrailer::from_release(release).is_some()
-        });
+        .filter(|release| ReplacementTrailer::from_release(release).is_some());
     let Some(previous) = previous else {
         return Ok(Ok(()));
     };
@@ -100,7 +98,7 @@ pub(crate) async fn keep_channel_fixes(
         .map(|package| package.recipe.platform.clone())
         .collect();
     let packages = PackageSet::Collection(&planned.collection);
-    if find_trusted_release(charter, state, channel).is_none() {
+    if previous.domain != domain || find_trusted_release(charter, state, channel).is_none() {
         let successor = (packages, &mut planned.trailer);
         return keep_untrusted_fixes(&client, previous, &platforms, successor, context).await;
     }
@@ -114,7 +112,7 @@ pub(crate) async fn keep_channel_fixes(
     Ok(result)
 }
 
-/// Applies [`ChannelFixes::restrict_trailer`] to the successor of a `release` whose key was replaced. Clients
+/// Applies [`ChannelFixes::restrict_trailer`] to the successor of a `release` whose key or trust domain was replaced. Clients
 /// still apply its checks, so they can refuse the successor, which inherits none of them.
 pub(crate) async fn keep_untrusted_fixes(
     client: &Client,

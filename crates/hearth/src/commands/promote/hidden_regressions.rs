@@ -7,13 +7,13 @@ use hearth_api::status::{PackageStatus, Regressions, ReleaseQuery};
 use hearth_client::{Client, ClientError};
 use hearth_collection::PublishError;
 use hearth_core::{PackageName, Platform, Recipe, Release};
-use hearth_verify::{Query, VerifiedGraph, get_check_name};
+use hearth_verify::{CheckRelease, Query, VerifiedGraph, get_check_name};
 
 use super::replacement::ReplacementPromotion;
 use crate::client::convert_client_error;
 use crate::commands::publish::convert_publish_error;
 use crate::network::convert_log_error;
-use crate::replacement::{ChannelFixes, ListedCheck};
+use crate::replacement::ListedCheck;
 
 /// How long a promotion waits for the mirrors to serve the libraries of a check.
 const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -23,20 +23,17 @@ impl ReplacementPromotion<'_> {
     /// Returns the regressions of the promotion, if the source has a package that only a yank on the target
     /// covers. The log's comparison omits it if the target installs it only through a replacement.
     pub(super) async fn find_hidden_regressions(&self) -> anyhow::Result<Option<Regressions>> {
-        let is_replaced =
-            |target: &&ChannelFixes<'_>| target.select_check().is_some_and(ListedCheck::is_usable);
-        let Some(target) = self
-            .target
-            .as_ref()
-            .filter(is_replaced)
-            .filter(|_| !self.allows_regressions)
-        else {
+        let Some(target) = self.target.as_ref().filter(|_| !self.allows_regressions) else {
+            return Ok(None);
+        };
+        let Some(check) = target.select_check().filter(|check| check.is_usable()) else {
             return Ok(None);
         };
         let packages = list_added_yanks(
             self.client,
             self.source.release,
             target.release,
+            &check.release,
             self.platforms,
         );
         let packages = packages.await.map_err(convert_client_error)?;
@@ -104,11 +101,12 @@ impl ReplacementPromotion<'_> {
 }
 
 /// Returns the packages of `source` that a yank on the channel of `target` covers, if `target` has a build
-/// of them that none covers.
+/// of them that none covers. The builds of the replaced set are those of `check_release`.
 async fn list_added_yanks(
     client: &Client,
     source: &Release,
     target: &Release,
+    check_release: &CheckRelease,
     platforms: &BTreeSet<Platform>,
 ) -> Result<BTreeSet<(PackageName, Platform)>, ClientError> {
     let head = client
@@ -142,7 +140,19 @@ async fn list_added_yanks(
     let mut packages = BTreeSet::new();
     for platform in platforms {
         let source_names = select_names(source, platform, names.clone(), true).await?;
-        let added_names = select_names(target, platform, source_names, false).await?;
+        if source_names.is_empty() {
+            continue;
+        }
+        let mut added_names = select_names(target, platform, source_names.clone(), false).await?;
+        let query = Query {
+            platform: platform.clone(),
+            ..Query::new(target.channel.clone(), [])
+        };
+        if let Some(check) = client.fetch_check(&query, target, check_release).await? {
+            let replaced_names = &source_names & check.replacement.get_replaced_set();
+            let release = &check.replacement.graph.release;
+            added_names.extend(select_names(release, platform, replaced_names, false).await?);
+        }
         packages.extend(added_names.into_iter().map(|name| (name, platform.clone())));
     }
     Ok(packages)

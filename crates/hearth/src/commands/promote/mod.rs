@@ -110,9 +110,7 @@ async fn promote_channel(arguments: &Arguments, context: &Context) -> anyhow::Re
             context,
         });
         replacement.plan_packages(&mut options).await?;
-        if let Some(latest) =
-            latest.filter(|latest| target.is_none() && latest.domain == source.domain)
-        {
+        if let Some(latest) = latest.filter(|_| target.is_none()) {
             let successor = (
                 PackageSet::Release(from, source.sequence),
                 &mut options.trailer,
