@@ -1,6 +1,6 @@
 //! Imports Rust programs, with the crates that their `Cargo.lock` names.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -31,6 +31,9 @@ const TEMPLATE: Template = Template {
 #[derive(Deserialize)]
 struct LockFile {
     package: Vec<LockEntry>,
+    /// Version 1 has the checksums here.
+    #[serde(default)]
+    metadata: HashMap<String, String>,
 }
 
 #[derive(Deserialize)]
@@ -92,9 +95,11 @@ fn read_lock_file(path: &Path) -> anyhow::Result<Vec<(String, String)>> {
                 is_safe_word(&stem),
                 "invalid crate name or version {stem:?}"
             );
+            let key = format!("checksum {} {} ({source})", entry.name, entry.version);
             let Some(checksum) = entry
                 .checksum
                 .as_ref()
+                .or(lock.metadata.get(&key))
                 .filter(|_| source.starts_with("registry+"))
             else {
                 bail!("crate {stem} has no checksum or is not from the default registry");
@@ -135,18 +140,30 @@ fn read_cached_crate(stem: &str, checksum: Option<&str>) -> anyhow::Result<Vec<u
     Ok(archives.remove(0))
 }
 
+/// Returns `manifest` without the targets that have no `path`, whose source files Cargo would look for.
+fn remove_inferred_targets(manifest: &[u8]) -> anyhow::Result<Vec<u8>> {
+    let original: toml::Table = toml::from_slice(manifest)?;
+    let mut table = original.clone();
+    for kind in ["bench", "bin", "example", "test"] {
+        if let Some(toml::Value::Array(targets)) = table.get_mut(kind) {
+            targets.retain(|target| target.get("path").is_some());
+        }
+    }
+    if table == original {
+        return Ok(manifest.to_vec());
+    }
+    Ok(toml::to_string(&table)?.into_bytes())
+}
+
 /// Returns a tar archive with only what Cargo's resolver reads of a vendored crate.
 fn create_manifest_archive(archive: &[u8], checksum: &str) -> anyhow::Result<Vec<u8>> {
     let archive = read_tar_gz(archive, &["Cargo.toml"])?;
     let checksum_file = json!({"files": {}, "package": checksum}).to_string();
+    let manifest = archive.get_contents("Cargo.toml");
+    let manifest = remove_inferred_targets(manifest.context("it has no Cargo.toml")?)?;
     let mut builder = tar::Builder::new(Vec::new());
     for (path, contents) in [
-        (
-            "crate/Cargo.toml",
-            archive
-                .get_contents("Cargo.toml")
-                .context("it has no Cargo.toml")?,
-        ),
+        ("crate/Cargo.toml", &manifest[..]),
         ("crate/.cargo-checksum.json", checksum_file.as_bytes()),
         ("crate/src/lib.rs", b""),
     ] {

@@ -21,3 +21,8 @@ for archive in /src/*/*.crate /src/*/*.tar; do
 done
 printf '[source.crates-io]\nreplace-with = "vendor"\n[source.vendor]\ndirectory = "/build/vendor"\n' >.cargo/config.toml
 cargo install --offline --locked --no-track --root "${out:?}" --path "package/$PACKAGE_PATH"
+# Cargo only warns.
+if [ ! -d "$out/bin" ]; then
+  echo "no binary target is available with the default features" >&2
+  exit 1
+fi

@@ -45,7 +45,9 @@ struct EntryTable {
     os: serde_json::Value,
     cpu: serde_json::Value,
     libc: serde_json::Value,
-    bin: BTreeMap<String, IgnoredAny>,
+    optional: bool,
+    has_install_script: bool,
+    bin: BTreeMap<String, String>,
     dependencies: BTreeMap<String, IgnoredAny>,
     dev_dependencies: BTreeMap<String, IgnoredAny>,
     optional_dependencies: BTreeMap<String, IgnoredAny>,
@@ -75,8 +77,10 @@ pub(crate) struct LockEntry {
     /// Whether npm takes its dependencies from a lock file in its tarball.
     pub has_shrinkwrap: bool,
     pub supports_toolchain: bool,
-    /// Its programs, if the project depends on it directly.
-    pub programs: Vec<String>,
+    /// Whether it has an install script that may fail.
+    pub has_optional_script: bool,
+    /// The file of each of its programs, if the project depends on it directly.
+    pub programs: BTreeMap<String, String>,
 }
 
 /// Applies npm's rule for `os`, `cpu` and `libc`, which are one value or a list, and exclude with `!`.
@@ -96,8 +100,8 @@ fn allows_value(field: &serde_json::Value, value: &str) -> bool {
 fn is_tarball_url(url: &HttpUrl) -> bool {
     let host = url.get_host().trim_start_matches("www.");
     let path = url.get_path();
-    path.ends_with(".tgz")
-        && (!GIT_HOSTS.contains(&host) || host == "gitlab.com" && path.contains("/-/"))
+    !GIT_HOSTS.contains(&host)
+        || host == "gitlab.com" && path.contains("/-/") && path.ends_with(".tgz")
 }
 
 /// Returns the SHA-512 of `integrity`, if npm accepts no other file. It accepts any one of several
@@ -219,10 +223,12 @@ fn parse_lock(text: &str) -> anyhow::Result<Lock> {
             "invalid path {path:?} or package name {name:?}"
         );
         let is_direct = parent.is_empty() && root.depends_on(directory_name);
-        let programs = Vec::from_iter(table.bin.keys().filter(|_| is_direct).cloned());
+        let programs = BTreeMap::from_iter(table.bin.clone().into_iter().filter(|_| is_direct));
         ensure!(
-            programs.iter().all(|program| is_safe_word(program)),
-            "{path} has an invalid program name among {programs:?}"
+            programs.iter().all(|(program, file)| is_safe_word(program)
+                && !file.contains(char::is_control)
+                && !file.split('/').any(|component| component == "..")),
+            "{path} has an invalid program name or file among {programs:?}"
         );
         let platform = [
             (&table.os, "linux"),
@@ -243,6 +249,7 @@ fn parse_lock(text: &str) -> anyhow::Result<Lock> {
             supports_toolchain: platform
                 .iter()
                 .all(|(field, value)| allows_value(field, value)),
+            has_optional_script: table.optional && table.has_install_script,
             programs,
         });
     }
@@ -303,7 +310,7 @@ mod tests {
         .unwrap();
         assert_eq!(
             (&*entry.name, entry.programs),
-            ("real", vec!["a".to_owned()])
+            ("real", [("a".to_owned(), "a.js".to_owned())].into())
         );
     }
 

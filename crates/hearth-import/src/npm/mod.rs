@@ -4,7 +4,7 @@ pub(crate) mod ambiguities;
 pub(crate) mod lock;
 pub(crate) mod repository;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, anyhow, ensure};
@@ -135,7 +135,8 @@ impl Importer<'_> {
             "the lock file has workspaces or local directories, which only --rebuild supports"
         );
         let mut paths_by_archive = BTreeMap::<_, Vec<&str>>::new();
-        let mut programs = BTreeSet::new();
+        let mut programs = BTreeMap::new();
+        let mut optional_paths = String::new();
         for entry in lock.entries.iter().filter(|entry| entry.supports_toolchain) {
             ensure!(
                 entry.path.starts_with(MODULE_DIRECTORY),
@@ -150,7 +151,14 @@ impl Importer<'_> {
                 Err(_) if entry.is_bundled => {}
                 Err(reason) => anyhow::bail!("cannot install {}: {reason}", entry.path),
             }
-            programs.extend(entry.programs.iter().map(|program| format!("{program}\n")));
+            for (program, file) in &entry.programs {
+                let path = &entry.path[MODULE_DIRECTORY.len()..];
+                let line = format!("{program} {path}/{file}\n");
+                programs.entry(program).or_insert(line);
+            }
+            if entry.has_optional_script {
+                optional_paths.extend([&entry.path, "\n"]);
+            }
         }
         self.add_missing_toolchain(Toolchain::Node).await?;
         self.write_template(&INSTALL_TEMPLATE)?;
@@ -188,8 +196,11 @@ impl Importer<'_> {
         )?;
         fs_err::write(
             draft.add_public_source("programs"),
-            String::from_iter(programs),
+            String::from_iter(programs.into_values()),
         )?;
+        if !optional_paths.is_empty() {
+            fs_err::write(draft.add_public_source("optional"), optional_paths)?;
+        }
         let table = json!({
             "name": draft.name,
             "version": lock.version,

@@ -179,17 +179,20 @@ impl Importer<'_> {
             sdist_archive.get_contents("pyproject.toml"),
             generator,
         )?;
-        let resolve_with = |constraints| {
-            resolve_backends(
-                &request.requirements,
-                constraints,
-                wheel.upload_time.as_deref(),
-            )
+        let resolve_with = async |time| {
+            let requirements = &request.requirements;
+            // A wheel must not avoid its comparison by naming a generator that the sdist excludes.
+            match resolve_backends(requirements, &request.constraints, time).await {
+                Err(error) if request.constraints.len() > 1 && is_unsatisfiable(&error) => {
+                    resolve_backends(requirements, &request.constraints[..1], time).await
+                }
+                result => result,
+            }
         };
-        // A wheel must not avoid its comparison by naming a generator that the sdist excludes.
-        let backends = match resolve_with(&request.constraints).await {
-            Err(error) if request.constraints.len() > 1 && is_unsatisfiable(&error) => {
-                resolve_with(&request.constraints[..1]).await
+        // A time excludes every file of an index that has no upload times.
+        let backends = match resolve_with(wheel.upload_time.as_deref()).await {
+            Err(error) if wheel.upload_time.is_some() && is_unsatisfiable(&error) => {
+                resolve_with(None).await
             }
             result => result,
         };

@@ -1,0 +1,51 @@
+//! Runs the build scripts with a package manager that does nothing, as the real ones do for these inputs.
+
+use std::path::Path;
+use std::process::{Command, Output};
+
+/// Runs `setup` and then `template` in `directory`, which also holds the template's `/src` and `$out`.
+fn run_template(directory: &Path, setup: &str, template: &str) -> Output {
+    let template = template.replace("/src/", &format!("{}/src/", directory.display()));
+    let script = format!("cargo() {{ :; }}; npm() {{ :; }}; mkdir src out\n{setup}\n{template}");
+    let mut command = Command::new("sh");
+    command.args(["-euc", &script]).current_dir(directory);
+    command.env("out", directory.join("out"));
+    command.env("PACKAGE_PATH", "").output().unwrap()
+}
+
+#[test]
+fn cargo_template_fails_without_program() {
+    for (setup, expected) in [("mkdir out/bin", true), ("", false)] {
+        let directory = tempfile::tempdir().unwrap();
+        let setup = format!("mkdir src/project; touch src/project/Cargo.lock; {setup}");
+        let template = include_str!("../templates/cargo-install.sh");
+        let output = run_template(directory.path(), &setup, template);
+        assert_eq!(output.status.success(), expected, "{output:?}");
+    }
+}
+
+#[test]
+fn npm_template_links_the_listed_files() {
+    let directory = tempfile::tempdir().unwrap();
+    let setup = r"mkdir package
+        echo '#!/usr/bin/env -S node --a' >package/one.js
+        echo '#!/usr/bin/env -S node --a --b' >package/two.js
+        echo '#!/usr/bin/env node' >package/other.js
+        tar -cf src/archive package
+        echo 'archive node_modules/a' >src/layout
+        printf 'one a/one.js\ntwo a/two.js\nabsent a/absent.js\nearlier\n' >src/programs
+        npm() { mkdir node_modules/.bin; for name in one earlier; do ln -s ../a/other.js node_modules/.bin/$name; done; }";
+    let template = include_str!("../templates/npm-install.sh");
+    let output = run_template(directory.path(), setup, template);
+    assert!(output.status.success(), "{output:?}");
+    let programs = directory.path().join("out/bin");
+    assert_eq!(fs_err::read_dir(&programs).unwrap().count(), 3);
+    assert_eq!(
+        ["one", "two", "earlier"].map(|name| fs_err::read_to_string(programs.join(name)).unwrap()),
+        [
+            "#!/pkg/node-runtime/bin/node --a\n",
+            "#!/usr/bin/env -S /pkg/node-runtime/bin/node --a --b\n",
+            "#!/pkg/node-runtime/bin/node\n",
+        ]
+    );
+}
