@@ -40,6 +40,6 @@ A lock has no field for a fix that was rebuilt, and released clients refuse unkn
 | client/sync_update_unfixes_rebuilt_lock | Only a new field in the lock can remember the fix in a new checkout, and released clients refuse it. |
 | publisher/failure_with_dependent_blocks_next_fix | A report does not name a failure's dependents. Counting them is not enough, because an old package may have gained the failed dependency. |
 | publisher/check_accepts_reordered_structure | Symbols have no layout. It needs a comparison of debug information, such as `abidiff`, in every check's root. |
-| publisher/ninth_fix_is_not_promoted | Found by an attempt to exceed the 8 fallbacks: the limit of 8 bases, which released clients enforce, ends such a series first. |
+| publisher/yanks_skip_unlisted_fallback | Released clients enforce the limit of 8 fallbacks. |
 
 Clients of 0.2.0 ignore fallbacks, and no later release can change that.

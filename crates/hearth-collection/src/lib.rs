@@ -25,5 +25,7 @@ pub use load::{CollectionDraft, DownloadProgress, load_collection};
 pub use path_source::list_unignored_paths;
 pub use publish::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};
 pub use removals::{RemovalPolicy, RemovedPackage, SAMPLE_RELEASE_MESSAGE};
-pub use replacement::{PlannedRelease, ReplacementPlanner, is_rebuilt, list_replaced_versions};
+pub use replacement::{
+    PlannedRelease, ReplacementPlanner, is_rebuilt, limit_releases, list_replaced_versions,
+};
 pub use source::Source;

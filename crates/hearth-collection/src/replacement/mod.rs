@@ -100,3 +100,23 @@ fn get_declarations(check: &Recipe) -> Option<&String> {
     };
     job.environment.get(DECLARATIONS_VARIABLE)
 }
+
+/// Shortens `releases`, the newest first, to `max_count`. The oldest stays, because it is the last one
+/// that was complete or unfixed.
+pub fn limit_releases<T>(releases: &mut Vec<T>, max_count: usize) {
+    if releases.len() > max_count {
+        releases.drain(max_count - 1..releases.len() - 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn limit_keeps_the_oldest_release() {
+        for (max_count, expected) in [(3, &[5, 4, 1][..]), (5, &[5, 4, 3, 2, 1])] {
+            let mut releases = vec![5, 4, 3, 2, 1];
+            super::limit_releases(&mut releases, max_count);
+            assert_eq!(releases, expected);
+        }
+    }
+}

@@ -17,7 +17,7 @@ use hearth_verify::{
 };
 
 use super::check::{BaseGraph, CheckGenerator};
-use super::{is_check, is_rebuilt, list_replaced_versions};
+use super::{is_check, is_rebuilt, limit_releases, list_replaced_versions};
 use crate::trie_difference::{PackageKey, get_package_key};
 use crate::{Collection, Difference, Source};
 
@@ -114,7 +114,7 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
         })
     }
 
-    /// Returns the newest releases that have a replaced version, and whose rebuild is unfinished.
+    /// Returns the releases that have a replaced version, and whose rebuild is unfinished.
     async fn list_bases(
         &self,
         collection: &Collection,
@@ -154,7 +154,7 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
             let difference = Difference::fetch(self.log, collection, root).await?;
             bases.extend(create_base(sequence, collection, &difference));
         }
-        bases.truncate(MAX_BASE_COUNT);
+        limit_releases(&mut bases, MAX_BASE_COUNT);
         Ok(bases)
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hearth_client::{Client, ClientError, Yank};
-use hearth_collection::{Collection, list_replaced_versions};
+use hearth_collection::{Collection, limit_releases, list_replaced_versions};
 use hearth_core::{ChannelName, PackageName, Platform, Recipe, Release};
 use hearth_verify::{
     CHECK_NAME, CheckRelease, MAX_FALLBACK_COUNT, Query, Refusal, ReplacementTrailer,
@@ -238,10 +238,7 @@ impl<'a> ChannelFixes<'a> {
                 fallbacks.push(check.release.clone());
             }
         }
-        // The oldest is the last one before the unfixed version.
-        if fallbacks.len() > MAX_FALLBACK_COUNT {
-            fallbacks.drain(MAX_FALLBACK_COUNT - 1..fallbacks.len() - 1);
-        }
+        limit_releases(&mut fallbacks, MAX_FALLBACK_COUNT);
         Ok(fallbacks)
     }
 

@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use hearth_api::LogError;
 use hearth_api::status::{Regressions, StatusClient};
 use hearth_client::{Client, ClientError};
-use hearth_collection::{PublishOptions, is_rebuilt};
+use hearth_collection::{PublishOptions, is_rebuilt, limit_releases};
 use hearth_core::{ChannelName, Platform, Release};
 use hearth_verify::{
     CheckRelease, ComposedGraph, MAX_BASE_COUNT, Query, ReplacedPackage, ReplacementTrailer,
@@ -341,7 +341,7 @@ async fn list_bases(target: &ChannelFixes<'_>, check: &ListedCheck) -> anyhow::R
             sequences.push(sequence);
         }
     }
-    sequences.truncate(MAX_BASE_COUNT);
+    limit_releases(&mut sequences, MAX_BASE_COUNT);
     Ok(sequences)
 }
 
