@@ -52,4 +52,14 @@ One of the 413 crates is newly refused, for two zstd fixtures that cannot be dec
 
 - The same module decodes base32, hexadecimal and decimal rows, and escape sequences. Its results are guesses, so a decoder's error refuses nothing.
 - It works on a buffer that grows while rows continue, since a first line is known only from later ones. The buffer has 32 MiB at most, so a key at the end of a larger compressed value is missed.
-- Still missed: lines of varying width with letters between them, base85, dumps of little-endian words, and keys other than Hearth's in ELF files.
+- Still missed: lines of varying width with letters between them, base85, dumps of little-endian words or of compressed data with `*` for repeated lines, and keys other than Hearth's in ELF files.
+
+**Cost.** CPU seconds of `hearth build` up to its refusal, three alternating runs on a loaded machine.
+
+| Tree | Before | After |
+|---|---|---|
+| 486 unpacked crates, 574 MB | 3.0 to 3.1 | 5.1 to 6.0 |
+| shared libraries, 210 MB | 0.8 to 1.0 | 1.1 to 1.2 |
+
+The first version ran the pattern for numbers over all text, and took 2.4 times as long as before on the crates. It now runs only on long ranges of such characters.
+In those crates, 11 more files are refused. All are in three cryptographic libraries, of which one was not refused before.

@@ -277,7 +277,7 @@ const TRANSCRIPTIONS: &[&str] = &[
     "base32 -w $((N % 60 + 20)) input",
     "basenc --base16 -w $((N % 50 * 2)) input",
     "basenc --base16 -w 32 input | tr A-F a-f | sed 's/.*/data += \"&\";/'",
-    "od -v -A x -t x1z input",
+    "od -v -A x -t x1z input | sed 's/  >/  /; s/<$//'",
     "od -v -A n -t x1 input | sed -E 's/ (..)/0x\\1, /g'",
     "od -v -A n -t x1 input | sed -E 's/ /\\\\x/g; s/.*/\"&\"/'",
     "od -v -A n -t u1 input | sed -E 's/[0-9]+/&,/g'",

@@ -111,17 +111,25 @@ fn parse_byte(digits: &[u8], radix: u32) -> Option<u8> {
     u8::from_str_radix(str::from_utf8(digits).ok()?, radix).ok()
 }
 
+fn split_words(row: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let words = row.split(|byte| !byte.is_ascii_alphanumeric());
+    words.filter(|word| !word.is_empty())
+}
+
+/// Whether `row` is the line of a dump.
+fn has_offset(row: &[u8]) -> bool {
+    let mut lengths = split_words(row).map(<[u8]>::len);
+    matches!((lengths.next(), lengths.next()), (Some(6..=8), Some(..=4)))
+}
+
 /// `row` is a match of [`NUMBER_ROW`].
 fn decode_numbers(row: &[u8]) -> Vec<u8> {
-    let words = row.split(|byte| !byte.is_ascii_alphanumeric());
-    let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
     if row.contains(&b',')
-        && let Some(bytes) = words.iter().map(|word| parse_byte(word, 10)).collect()
+        && let Some(bytes) = split_words(row).map(|word| parse_byte(word, 10)).collect()
     {
         return bytes;
     }
-    let has_offset = matches!(words[..], [first, second, ..] if (6..=8).contains(&first.len()) && second.len() <= 4);
-    let pairs = words.iter().skip(has_offset.into());
+    let pairs = split_words(row).skip(has_offset(row).into());
     let pairs = pairs.flat_map(|word| word.chunks_exact(2));
     pairs.filter_map(|pair| parse_byte(pair, 16)).collect()
 }
@@ -202,14 +210,28 @@ fn find_long_words(
 /// Returns the matches of [`NUMBER_ROW`], which is too slow for the whole text.
 fn find_number_rows(text: &[u8]) -> impl Iterator<Item = Match<'_>> {
     let ranges = find_long_words(text, is_number_byte);
-    let ranges = ranges.filter(|range| text[range.clone()].trim_ascii().len() > 8);
-    ranges.flat_map(|mut range| {
-        let text = &text[..text.len().min(range.end + 1)];
-        std::iter::from_fn(move || {
-            NUMBER_ROW
-                .find_at(text, range.start)
-                .inspect(|row| range.start = row.end())
-        })
+    let mut ranges = ranges
+        .filter(|range| text[range.clone()].trim_ascii().len() > 8)
+        .peekable();
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        loop {
+            let range = ranges.peek()?;
+            start = start.max(range.start);
+            let part = &text[..text.len().min(range.end + 1)];
+            if start < range.end
+                && let Some(row) = NUMBER_ROW.find_at(part, start)
+            {
+                start = row.end();
+                // The rest of a dump's line has the same bytes as characters.
+                if has_offset(row.as_bytes()) {
+                    let rest = &text[start..text.len().min(start + MAX_SEPARATOR_BYTES)];
+                    start += memchr::memchr(b'\n', rest).unwrap_or(0);
+                }
+                return Some(row);
+            }
+            ranges.next();
+        }
     })
 }
 
