@@ -64,7 +64,7 @@ So a full link must keep new work waiting. `ClientLimit` reuses the probing limi
 | Only a client that sends `Hearth-Deferrable` is deferred, and it omits that after 120 s | An earlier client gives up after four retries. A deferral must fail no install that would have succeeded |
 | The status is 425 | A proxy's 429 keeps its timeout of 13 s |
 | Only authorized uploads count | The first version counted requests before their signature was checked, so that anyone could have kept builders out. That was found by reading |
-| An operator that was refused for 120 s starts one upload | Colluders could take every admission that follows a gap |
+| An operator that was refused for 120 s or more starts one upload | Colluders could take every admission that follows a gap |
 
 **Not taken.** Counting bundles in the limit of downloads would let slow readers of bundles delay others' blobs. A queue on the server holds a client beyond its timeout. Holding an
 upload with an empty range makes its builder ask twice a second, which fills the link.
@@ -74,18 +74,28 @@ upload with an empty range makes its builder ask twice a second, which fills the
 **Cost.** Each download of an install and each chunk of an upload takes one more lock. The capacity for installs was 2.47 a second with the limit and 2.43 without.
 A source that lies can delay a refusal by 120 s if no other source answers, as it already could for blobs.
 
+## Uploads after the fix
+
+The collapse after 4x had [three causes](bugs/mirror/overload_of_uploads_never_drains.md). Each figure is one run, and the last two ran side by side.
+
+| Build | Load average | 4x | Its drain |
+|---|---|---|---|
+| Before | 100 to 300 | 0.67 | **none in 500 s**, at about 0.67 |
+| After | 370 to 510 | **0.43** | 633 s at 0.94, then p50 0.19 s and p99 1.2 s |
+| Before | about 140 | 0.59 | |
+| After | about 140 | 0.87 | |
+
+On the starved machine the links were congested for 100 s before they recovered. Why the limit fell so slowly there is not known.
+
 ## What stands in the way
 
-- **Uploads still collapse after 4x.** The overload itself ran at 0.85, but its backlog of 2,600 never drained. The likely cause, by reading, is the two exemptions from the limit. 400 overdue
-  operators start 3.3 uploads a second at a mirror that stores 4.6, and an upload that has timed out counts as begun for ten minutes. Once they congest the link, nothing reduces them.
-  The machine also stalled for a minute in that run. Next to try: a share of the link for overdue operators, and the limit for an upload that has been silent.
 - **Downloads after 4x** had not drained in 900 s, where 400 s would do. That run printed no figure for the phase, so a single late operation would look the same.
 - **Installs at 4x fail after 120 s.** The backlog is 180 s of work, and its last attempts cannot be deferred. A longer timeout would let a lying source delay a refusal for longer.
 - **Installs at 0.83 and 0.62.** The cause is not known. Those runs differ from the ones at 1.07 in the rule on the peak rate, and in a pause that came first. A run with the rule and no
   pause completed 2.5 a second, and 0.85 through a cache, at a little over twice the link's capacity. An idle machine would tell the two apart.
 - **Clients behind one address**, such as a reverse proxy's, and earlier clients get the figures of "before".
 - **A pause of 10 s fails installs**, because a silent source has 8 s. That timeout is a promise.
-- **Uploads stay near 0.85.** By arithmetic, the refused requests of 400 builders take up to a sixth of these small links. An uploader also counts only while the mirror sees its request.
+- **Uploads stay near 0.85.** By arithmetic, the refused requests of 400 builders take up to a sixth of these small links.
 - **Uploads after the pause** were slow while the machine's load rose above 300. That run was not repeated.
 - **Elections during uploads.** The run without the limit counted seven, of the log or the planner, the run at 2x none, and the collapsed drain after 4x one.
 

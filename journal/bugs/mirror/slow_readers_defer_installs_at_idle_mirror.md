@@ -6,6 +6,8 @@
 
 **Fix.** No install is deferred while most of the latest new addresses have received at least 2 KiB, and waited for nothing at the end of their first second.
 
+**Failed attempts.** Counting every new address left 11 deferrals in the script, and giving each 250 ms left 3, probably because the slow readers were new too. So those that were slow before the first quick one do not count.
+
 **Not taken.** A saved peak would not help a new mirror. TCP's receive window would identify readers that throttle themselves, but not those with a slow link.
 
 **Cost.** A full link on which small installs are still quick defers nobody, until they are slow too.

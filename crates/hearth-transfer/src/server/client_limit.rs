@@ -62,11 +62,19 @@ struct Client {
     is_new: bool,
 }
 
-/// The clients that one sample has first found slow or quick.
-#[derive(Default)]
-struct NewClientCounts {
-    slow_count: usize,
-    quick_count: usize,
+/// A client that a sample has first found slow or quick.
+struct NewClient {
+    started_at: Instant,
+    is_quick: bool,
+}
+
+/// Returns whether at least half of `clients` were quick, from the first quick one on. Those that were
+/// slow before it have not kept it waiting.
+fn are_clients_quick(mut clients: Vec<NewClient>) -> bool {
+    clients.sort_by_key(|client| client.started_at);
+    let quick_count = clients.iter().filter(|client| client.is_quick).count();
+    let counted_clients = clients.iter().skip_while(|client| !client.is_quick);
+    quick_count > 0 && 2 * quick_count >= counted_clients.count()
 }
 
 impl Client {
@@ -85,7 +93,7 @@ impl Client {
         &mut self,
         direction: Direction,
         sample: &mut Sample,
-        counts: &mut NewClientCounts,
+        new_clients: &mut Vec<NewClient>,
     ) -> bool {
         let mut byte_count = 0;
         self.queues.retain(|_, (queue, sampled_bytes)| {
@@ -103,8 +111,10 @@ impl Client {
         };
         if self.is_new && is_decided {
             self.is_new = false;
-            counts.slow_count += usize::from(is_transferring);
-            counts.quick_count += usize::from(!is_transferring);
+            new_clients.push(NewClient {
+                started_at: self.started_at,
+                is_quick: !is_transferring,
+            });
         }
         !self.queues.is_empty()
     }
@@ -179,12 +189,12 @@ impl Clients {
             has_refusals: std::mem::take(&mut self.has_refusals),
             ..Sample::default()
         };
-        let mut counts = NewClientCounts::default();
-        self.clients
-            .retain(|_, client| client.add_to_sample(self.direction, &mut sample, &mut counts));
-        if counts.slow_count + counts.quick_count > 0 {
-            self.are_new_clients_quick =
-                counts.quick_count > 0 && counts.quick_count >= counts.slow_count;
+        let mut new_clients = Vec::new();
+        self.clients.retain(|_, client| {
+            client.add_to_sample(self.direction, &mut sample, &mut new_clients)
+        });
+        if !new_clients.is_empty() {
+            self.are_new_clients_quick = are_clients_quick(new_clients);
         }
         self.limit.record_sample(sample);
         let rate = sample.acknowledged_bytes as f64 / sample.duration.as_secs_f64();
