@@ -169,7 +169,7 @@ fn main() {
     println!("{} leaves", log.leaves.len());
     measure("write the files", 1, || log.write_mirror(directory.path()));
     let service = measure("open the files", 1, || {
-        EvidenceService::open(directory.path(), log.genesis.clone()).unwrap()
+        EvidenceService::open(directory.path(), log.genesis.clone())
     });
 
     let runtime = tokio::runtime::Runtime::new().unwrap();

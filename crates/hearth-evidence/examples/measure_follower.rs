@@ -91,7 +91,7 @@ async fn main() {
         &log.genesis,
         UrlOverrides(overrides.collect()),
     );
-    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    let service = EvidenceService::open(directory.path(), log.genesis.clone());
     let mirror_url = serve_router(service.create_router());
     tokio::spawn(service.follow_log(client, CancellationToken::new()));
 

@@ -346,8 +346,8 @@ impl EvidenceService {
         task.await.map_err(std::io::Error::other)?
     }
 
-    /// Repeats [`Self::reopen_writer`] until it succeeds. Unreadable files may be the last copy of the
-    /// log, so they are replaced only while the log has their entries.
+    /// Repeats [`Self::reopen_writer`] until it succeeds. Unreadable or damaged leaves may be the last copy of
+    /// the log, so they are replaced only while the log has their entries.
     async fn recover_writer(&self, log: &LogClient) {
         let mut is_replaceable = false;
         while let Err(error) = self.reopen_writer(is_replaceable).await {

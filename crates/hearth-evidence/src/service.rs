@@ -29,7 +29,7 @@ use crate::cache::Cache;
 use crate::files::DirectoryFiles;
 use crate::layout::{EVIDENCE_DIRECTORY, Head, RUN_DIRECTORY};
 use crate::response_cache::ResponseCache;
-use crate::{EvidenceWriter, LookupError, ReadError, SearchRequest, Snapshot, WriteError};
+use crate::{EvidenceWriter, LookupError, ReadError, SearchRequest, Snapshot};
 
 /// `POST`: a `BundleRequest` to a `Result<Bundle, LookupError>`, both as `hearth_core::encode`
 /// writes them. A mirror that has not reached the request's required size answers 503.
@@ -80,17 +80,14 @@ pub(crate) struct ServiceState {
 
 impl EvidenceService {
     /// Resumes from the files in `mirror_directory`. [`Self::follow_log`] checks them in full.
-    pub fn open(mirror_directory: impl AsRef<Path>, genesis: Charter) -> Result<Self, WriteError> {
-        let writer = match EvidenceWriter::resume(mirror_directory.as_ref(), &genesis) {
-            // The follower repeats the attempt, and logs its failure.
-            Err(error) if crate::writer::may_be_transient(&error) => None,
-            result => Some(result?),
-        };
+    pub fn open(mirror_directory: impl AsRef<Path>, genesis: Charter) -> Self {
+        // The follower repeats a failed attempt, and logs its error.
+        let writer = EvidenceWriter::resume(mirror_directory.as_ref(), &genesis).ok();
         let charter = writer
             .as_ref()
             .map_or(&genesis, EvidenceWriter::get_charter)
             .clone();
-        Ok(Self(Arc::new(ServiceState {
+        Self(Arc::new(ServiceState {
             mirror_directory: mirror_directory.as_ref().to_owned(),
             genesis,
             channels: Mutex::new(charter.channels.keys().cloned().collect()),
@@ -108,7 +105,7 @@ impl EvidenceService {
                 std::thread::available_parallelism().map_or(1, usize::from),
                 QUEUE_TIMEOUT,
             ),
-        })))
+        }))
     }
 
     /// The size of the checkpoint under which evidence is served, or 0.

@@ -1,8 +1,8 @@
 //! Appends log leaves to an evidence directory and publishes them under a checkpoint.
 //!
 //! A publication syncs nothing: the files are a function of the log. [`EvidenceWriter::open`] checks them
-//! in full, and if any is damaged returns to the head of [`sync_head`], or else to the first leaf. A
-//! mirror that starts checks only their ends, and the rest in the background.
+//! in full. It derives damaged hashes and indexes from the leaves again, and if those are damaged returns to
+//! the head of [`sync_head`]. A mirror that starts checks only their ends, and the rest in the background.
 
 mod reindex;
 
@@ -123,7 +123,7 @@ pub struct EvidenceWriter {
 }
 
 /// Returns whether `error` is a failed read that says nothing about the contents of the files.
-pub(crate) fn may_be_transient(error: &WriteError) -> bool {
+fn may_be_transient(error: &WriteError) -> bool {
     use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     matches!(error, WriteError::Io(error) | WriteError::Read(ReadError::Io(error))
         if !matches!(error.kind(), InvalidData | NotFound | UnexpectedEof))
@@ -142,20 +142,22 @@ fn probe_directory(directory: &Path) -> std::io::Result<()> {
 }
 
 impl EvidenceWriter {
-    /// Resumes from the head in `mirror_directory`. Damaged files are derived from the leaves again. If those
-    /// are damaged, or of another network, all are removed. It fails, and removes nothing, if a file is unreadable.
+    /// Resumes from the head in `mirror_directory`. Damaged files are derived from the leaves again. It fails,
+    /// and removes no leaf, if a file is unreadable or the leaves match neither head.
     pub fn open(mirror_directory: &Path, genesis: &Charter) -> Result<Self, WriteError> {
         Self::open_or_replace(mirror_directory, genesis, false)
     }
 
-    /// As [`Self::open`]. With `is_replaceable`, a file that is unreadable although a new one is
-    /// readable counts as damaged, since it may have a bad sector.
+    /// As [`Self::open`]. With `is_replaceable`, which says that the log has the leaves, damaged ones are
+    /// removed. A file that is unreadable although a new one is readable then counts as damaged, since it
+    /// may have a bad sector.
     pub(crate) fn open_or_replace(
         mirror_directory: &Path,
         genesis: &Charter,
         is_replaceable: bool,
     ) -> Result<Self, WriteError> {
         let directory = mirror_directory.join(EVIDENCE_DIRECTORY);
+        let mut damage = None;
         for file in [FileName::Head, FileName::SyncedHead] {
             let mut result = read_checked_state(&directory, file, genesis);
             for delay in READ_RETRY_DELAYS {
@@ -181,14 +183,21 @@ impl EvidenceWriter {
                 Err(error) if may_be_transient(&error) && !is_replaceable => return Err(error),
                 Err(error) => {
                     tracing::warn!(%error, %file, "the evidence files are damaged; rebuilding them");
+                    // A return to the synced head would discard the later leaves, so this comes first.
+                    match VerifiedLeaves::read(&directory, file, genesis) {
+                        Ok(leaves) => return leaves.reindex(&directory, genesis),
+                        Err(error) if may_be_transient(&error) && !is_replaceable => {
+                            return Err(error);
+                        }
+                        Err(error) => damage = Some(error),
+                    }
                 }
             }
         }
-        for file in [FileName::Head, FileName::SyncedHead] {
-            match VerifiedLeaves::read(&directory, file, genesis) {
-                Ok(leaves) => return leaves.reindex(&directory, genesis),
-                Err(error) if may_be_transient(&error) && !is_replaceable => return Err(error),
-                Err(_) => {}
+        if let Some(error) = damage.filter(|_| !is_replaceable) {
+            let leaf_file = fs_err::metadata(directory.join(FileName::Leaves.to_string()));
+            if ignore_not_found(leaf_file)?.is_some_and(|file| file.len() > 0) {
+                return Err(error);
             }
         }
         ignore_not_found(fs_err::remove_dir_all(&directory))?;
@@ -430,6 +439,22 @@ mod tests {
 
     use super::*;
     use crate::fixture::TestLog;
+
+    #[test]
+    fn damage_to_an_unsynced_hash_discards_no_leaf() {
+        let root = tempfile::tempdir().unwrap();
+        let mut log = TestLog::new(3, DrawPolicy::DEFAULT);
+        let directory = root.path().join(EVIDENCE_DIRECTORY);
+        log.write_mirror(root.path());
+        let head = read_head(&directory, FileName::Head).unwrap().unwrap();
+        sync_head(&directory, &head).unwrap();
+        log.delegate_key(OperatorId(0));
+        log.write_mirror(root.path());
+        let synced_size = head.get_size() * size_of::<Hash>() as u64;
+        open_at(&directory, FileName::Hashes { level: 0 }, synced_size).unwrap();
+        let writer = EvidenceWriter::open(root.path(), &log.genesis).unwrap();
+        assert_eq!(writer.get_size(), log.leaves.len() as u64);
+    }
 
     #[test]
     fn a_lost_end_of_the_leaf_file_discards_only_the_unsynced_leaves() {

@@ -126,7 +126,7 @@ impl Mirror {
         let lock = DirectoryLock::acquire(&config.data_directory)?;
         let store = BlobStore::open(&config.data_directory, Limits::from_config(&config)?)?;
         claim_directory(&store, genesis.compute_network_id(), &config.trust_file)?;
-        let evidence = EvidenceService::open(&config.data_directory, genesis.clone())?;
+        let evidence = EvidenceService::open(&config.data_directory, genesis.clone());
         let http = build_client(&ClientOptions::default())?;
         // The repair queue retries a copy that has not started, without holding a slot meanwhile.
         let options = FetchOptions {
@@ -377,6 +377,13 @@ impl Mirror {
             .check_divergence()
             .map_err(|error| error.to_string())?;
         let mut problems = Vec::from_iter(self.check_caught_up().err());
+        let log_size = *self.log_size.borrow();
+        let served_size = self.evidence.get_served_size();
+        if problems.is_empty() && served_size < log_size {
+            problems.push(format!(
+                "rebuilding the evidence, at entry {served_size} of {log_size}"
+            ));
+        }
         let age = self.evidence.get_checkpoint_age();
         if problems.is_empty() && age > MAX_CHECKPOINT_AGE {
             problems.push(format!(
@@ -509,6 +516,16 @@ pub(crate) mod tests {
         let mirror = Mirror::open(config).unwrap();
         mirror.has_caught_up.store(true, Relaxed);
         (root, mirror)
+    }
+
+    #[tokio::test]
+    async fn a_mirror_that_has_lost_its_evidence_fails_the_health_check() {
+        let (_root, mirror) = open_mirror();
+        mirror.log_size.send_replace(5);
+        assert_eq!(
+            mirror.check_health().unwrap_err(),
+            "rebuilding the evidence, at entry 0 of 5"
+        );
     }
 
     #[tokio::test(start_paused = true)]

@@ -711,8 +711,7 @@ async fn a_release_that_the_log_requires_is_awaited_from_a_busy_source() {
     let old_body = Arc::new(Mutex::new(Some(encode(&Ok::<_, LookupError>(old_bundle)))));
     log.publish_release(&recipes);
     let directory = write_mirror(&log);
-    let service =
-        hearth_evidence::EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    let service = hearth_evidence::EvidenceService::open(directory.path(), log.genesis.clone());
     let delay_response = axum::middleware::from_fn(move |request, next: axum::middleware::Next| {
         let old_body = old_body.lock().take();
         async move {

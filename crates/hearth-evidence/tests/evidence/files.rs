@@ -180,13 +180,11 @@ fn damage_to_any_file_is_detected_and_never_changes_a_closure() {
         }
         std::fs::write(&path, original).unwrap();
     }
-    std::fs::write(directory.path().join("evidence/leaves"), [0; 4096]).unwrap();
-    assert_eq!(
-        EvidenceWriter::open(directory.path(), &log.genesis)
-            .unwrap()
-            .get_size(),
-        0
-    );
+    // Only the follower removes damaged leaves, once the log has confirmed that it has them.
+    let leaf_path = directory.path().join("evidence/leaves");
+    std::fs::write(&leaf_path, [0; 4096]).unwrap();
+    assert!(EvidenceWriter::open(directory.path(), &log.genesis).is_err());
+    assert_eq!(std::fs::read(leaf_path).unwrap(), [0; 4096]);
 }
 
 #[test]

@@ -88,7 +88,7 @@ async fn wait_for_head(log: &TestLog, overrides: UrlOverrides) {
     let http = build_client(&Default::default()).unwrap();
     let client = LogClient::new(http, &log.genesis, overrides);
     let directory = tempfile::tempdir().unwrap();
-    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    let service = EvidenceService::open(directory.path(), log.genesis.clone());
     tokio::spawn(service.clone().follow_log(client, CancellationToken::new()));
     let wait = async {
         while service.get_served_size() < log.leaves.len() as u64 {

@@ -7,10 +7,11 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::{Query as UrlQuery, State};
 use axum::routing::{get, post};
+use hearth_api::attestation::{ATTEST_PATH, Attestation, AttestationRequest};
 use hearth_api::log::{CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH, EntriesQuery, EntryPage};
 use hearth_api::{LogClient, UrlOverrides};
-use hearth_core::{DrawPolicy, OperatorId};
-use hearth_evidence::fixture::{TestLog, get_channel};
+use hearth_core::{DrawPolicy, OperatorId, Signed};
+use hearth_evidence::fixture::{TestLog, derive_key, get_channel};
 use hearth_evidence::*;
 use hearth_io::{
     Borsh, CancellationToken, ClientOptions, HttpClient, SourceLocation, build_client,
@@ -59,7 +60,7 @@ async fn a_mirror_a_web_server_and_a_directory_give_the_same_closure() {
         log.build_recipe(&recipes[index]);
     }
     let directory = write_mirror(&log);
-    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    let service = EvidenceService::open(directory.path(), log.genesis.clone());
     let sources = [
         serve_router(service.create_router()).await,
         serve_router(
@@ -221,13 +222,26 @@ async fn serve_log(receiver: watch::Receiver<TestLog>) -> LogClient {
     let router = Router::new()
         .route(CHECKPOINT_PATH, get(get_checkpoint))
         .route(ENTRIES_PATH, get(get_entries));
-    let url = serve_router(router.with_state(receiver)).await.to_string();
-    let overrides = genesis
-        .replicas
-        .iter()
-        .map(|replica| (replica.url.clone(), url.clone()))
-        .collect();
-    LogClient::new(create_client(), &genesis, UrlOverrides(overrides))
+    let mut overrides = UrlOverrides::default();
+    for replica in &genesis.replicas {
+        let key = derive_key(&format!("replica-{}", replica.id));
+        // These logs never diverge, so every claim is true.
+        let attest_claim =
+            async move |State(log): Log, Borsh(request): Borsh<AttestationRequest>| {
+                let log = log.borrow();
+                let attestation = Attestation {
+                    request_hash: request.compute_hash(),
+                    is_true: true,
+                    log_size: log.leaves.len() as u64,
+                    ..Attestation::default()
+                };
+                Borsh(Signed::new(&log.network, &key, attestation))
+            };
+        let router = router.clone().route(ATTEST_PATH, post(attest_claim));
+        let url = serve_router(router.with_state(receiver.clone())).await;
+        overrides.0.insert(replica.url.clone(), url.to_string());
+    }
+    LogClient::new(create_client(), &genesis, overrides)
 }
 
 #[tokio::test]
@@ -235,7 +249,7 @@ async fn a_mirror_follows_the_log_and_rebuilds_damaged_files() {
     let (mut log, recipes) = publish_pair(4, DrawPolicy::DEFAULT);
     let (sender, receiver) = watch::channel(log.clone());
     let directory = tempfile::tempdir().unwrap();
-    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    let service = EvidenceService::open(directory.path(), log.genesis.clone());
     let sources = [serve_router(service.create_router()).await];
     tokio::spawn(service.follow_log(serve_log(receiver).await, CancellationToken::new()));
     let wait_for_log = async |log: &TestLog| {
@@ -318,7 +332,7 @@ async fn a_mirror_repairs_damage_that_no_request_meets() {
     let mut damaged_bytes = expected_bytes.clone();
     *damaged_bytes.last_mut().unwrap() ^= 1;
     std::fs::write(&leaf_path, damaged_bytes).unwrap();
-    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    let service = EvidenceService::open(directory.path(), log.genesis.clone());
     assert_eq!(service.get_served_size(), log.leaves.len() as u64);
     let (_sender, receiver) = watch::channel(log.clone());
     tokio::spawn(
@@ -349,7 +363,7 @@ async fn only_index_runs_are_cacheable() {
     let mut log = TestLog::new(4, DrawPolicy::DEFAULT);
     log.publish_release(&create_tree(2000));
     let directory = write_mirror(&log);
-    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    let service = EvidenceService::open(directory.path(), log.genesis.clone());
     let url = serve_router(service.create_router()).await;
     let mut runs = directory.path().join("evidence/index").read_dir().unwrap();
     let run_path = format!(
@@ -374,7 +388,7 @@ async fn only_index_runs_are_cacheable() {
 async fn an_overloaded_source_is_asked_four_more_times() {
     let (log, _) = build_pair(4);
     let directory = write_mirror(&log);
-    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    let service = EvidenceService::open(directory.path(), log.genesis.clone());
     for (refusal_count, expected_success) in [(1, true), (4, true), (5, false)] {
         let request_count = Arc::new(std::sync::atomic::AtomicUsize::new(0));
         let refuse_first = move |request, next: axum::middleware::Next| {
@@ -401,7 +415,7 @@ async fn deferring_source_costs_only_time_and_delays_no_other_answer() {
 
     let (log, _) = build_pair(4);
     let directory = write_mirror(&log);
-    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    let service = EvidenceService::open(directory.path(), log.genesis.clone());
     let deferral_count = Arc::new(AtomicUsize::new(0));
     let counter = deferral_count.clone();
     let defer_all = move |request: axum::extract::Request, next: axum::middleware::Next| {
@@ -488,7 +502,7 @@ async fn a_source_cannot_add_alter_or_omit_a_match() {
             description: String::new(),
         }]));
         let served_directory = write_mirror(&log);
-        let service = EvidenceService::open(served_directory.path(), log.genesis.clone()).unwrap();
+        let service = EvidenceService::open(served_directory.path(), log.genesis.clone());
         let router = Router::new()
             .route(SEARCH_PATH, post(async move || body))
             .fallback_service(service.create_router());
@@ -539,7 +553,7 @@ async fn load_balancer_with_a_lagging_or_busy_server_is_asked_again() {
     let verifier = create_default_verifier(&log, "app");
     let encode_answer = |answer: Result<_, LookupError>| hearth_core::encode(&answer);
     let directory = write_mirror(&log);
-    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    let service = EvidenceService::open(directory.path(), log.genesis.clone());
     let old_log = publish_pair(4, DrawPolicy::DEFAULT).0;
     for (status, body) in [
         (

@@ -163,7 +163,7 @@ impl Cluster {
     ) -> (String, EvidenceService) {
         let genesis = &self.network.genesis;
         let directory = self.get_data_directory(9);
-        let mirror = EvidenceService::open(directory, genesis.clone()).unwrap();
+        let mirror = EvidenceService::open(directory, genesis.clone());
         let url = start_server(mirror.create_router(), stop);
         let mut services = charter.services.clone();
         services.mirror_urls = vec![url.clone()];
