@@ -75,7 +75,6 @@ of over 100. The load hides any difference below about 30%. `/health` was polled
 
 ## What remains
 
-- A bad sector in `state.redb` or its runs is not classified. The operator deletes the file.
 - If a burst exceeds an operator's 1,024 entries, the further variants wait for the next scan while `/health` is 200.
 - The seeded test in `crates/hearth-mirror/tests/disk_replacement` has no slow links, which would take over 30 s.
   The queue's test covers the lag with a simulated clock.

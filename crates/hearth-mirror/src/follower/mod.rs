@@ -15,13 +15,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_blob::ReadFailure;
 use hearth_core::{Charter, NetworkId, OperatorId, PublicKey, UnknownRules, decode};
 use hearth_evidence::{LeafPage, Snapshot};
 use hearth_io::HttpError;
 use hearth_io::fs::ignore_not_found;
 use hearth_state::State;
 use hearth_store::{DiskStore, Key, StoreError};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -34,6 +35,8 @@ pub(crate) use retention::{find_recomputable_output, find_variant_retention, lis
 
 pub(crate) const STATE_FILE: &str = "state.redb";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The pause after reading all files of the state, as a multiple of that duration.
+const PROBE_PAUSE_FACTOR: u32 = 20;
 /// A mirror that cannot copy a snapshot replays for this long before it tries again.
 const SNAPSHOT_RETRY_INTERVAL: Duration = Duration::from_secs(600);
 /// How long an upload by an unknown key waits for its delegation to arrive from the log.
@@ -70,6 +73,9 @@ pub(crate) struct StateFile {
     genesis: Charter,
     state: RwLock<Option<LogState>>,
     is_corrupt: AtomicBool,
+    /// Whether an I/O error has occurred since the files were last probed.
+    needs_probe: AtomicBool,
+    next_probe_time: Mutex<Instant>,
 }
 
 impl StateFile {
@@ -79,6 +85,8 @@ impl StateFile {
             genesis,
             state: RwLock::default(),
             is_corrupt: AtomicBool::new(false),
+            needs_probe: AtomicBool::new(false),
+            next_probe_time: Mutex::new(Instant::now()),
         }
     }
 
@@ -104,7 +112,7 @@ impl StateFile {
     }
 
     pub(crate) fn ensure_open(&self) -> io::Result<()> {
-        if self.is_corrupt.swap(false, Relaxed) {
+        if self.is_corrupt.swap(false, Relaxed) || self.has_unreadable_file() {
             ignore_not_found(fs_err::remove_file(&self.path))?;
         }
         if self.state.read().is_none() || !self.path.exists() {
@@ -116,6 +124,27 @@ impl StateFile {
             );
         }
         Ok(())
+    }
+
+    /// After an I/O error, reads every file again. A bad sector would otherwise fail each retry.
+    fn has_unreadable_file(&self) -> bool {
+        let started_at = Instant::now();
+        if started_at < *self.next_probe_time.lock() || !self.needs_probe.swap(false, Relaxed) {
+            return false;
+        }
+        let run_entries = self.path.with_extension("runs").read_dir();
+        let run_paths = run_entries
+            .into_iter()
+            .flatten()
+            .flatten()
+            .map(|entry| entry.path());
+        let unreadable_path = std::iter::once(self.path.clone())
+            .chain(run_paths)
+            .find(|path| ReadFailure::probe_file(path) == ReadFailure::Unreadable);
+        *self.next_probe_time.lock() = Instant::now() + started_at.elapsed() * PROBE_PAUSE_FACTOR;
+        unreadable_path
+            .inspect(|path| tracing::warn!(?path, "rebuilding the unreadable state"))
+            .is_some()
     }
 
     fn open_state(&self) -> Result<LogState, StoreError> {
@@ -130,7 +159,10 @@ impl StateFile {
 
     fn record_error(&self, error: StoreError) -> io::Error {
         match error {
-            StoreError::Io(error) => error,
+            StoreError::Io(error) => {
+                self.needs_probe.store(true, Relaxed);
+                error
+            }
             StoreError::Corrupt(_) => {
                 self.is_corrupt.store(true, Relaxed);
                 io::Error::other(error)
@@ -458,6 +490,42 @@ impl Mirror {
                     )));
                 }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_evidence::fixture::TestLog;
+
+    use super::*;
+
+    #[test]
+    fn the_state_is_replaced_only_if_one_of_its_files_stays_unreadable() {
+        for has_bad_sector in [false, true] {
+            let root = tempfile::tempdir().unwrap();
+            let file = StateFile::new(root.path(), TestLog::with_genesis(3, |_| ()).genesis);
+            file.ensure_open().unwrap();
+            let position = Position {
+                index: 1,
+                offset: 1,
+            };
+            let write_position = |state: &mut LogState| {
+                StatePositionKey.write_row(state.get_store_mut(), &position);
+                Ok(())
+            };
+            file.write(write_position).unwrap();
+            if has_bad_sector {
+                // A read at offset 0 fails with EIO.
+                let run_directory = root.path().join("state.runs");
+                std::fs::create_dir_all(&run_directory).unwrap();
+                std::os::unix::fs::symlink("/proc/self/mem", run_directory.join("999")).unwrap();
+            }
+            let fail_read = |_: &LogState| Err::<(), _>(io::Error::other("a failed read").into());
+            file.read(fail_read).unwrap_err();
+            file.ensure_open().unwrap();
+            let row = file.read(|state| StatePositionKey.require_row(state.get_store()));
+            assert_eq!(row.unwrap() == position, !has_bad_sector);
         }
     }
 }
