@@ -84,10 +84,11 @@ million, so a longer log will see a rare delay of several times that maximum. Me
 
 The files are a function of the log and are synced only in the background. A mirror that starts checks the head against
 the ends of the files and serves at once. It then recomputes every hash and index entry in the background, and again
-every 10 minutes (within 1% of a core), when a request finds damage, or when a file disappears. If anything differs, it
-returns to `synced-head`. If that differs too, it derives the files from the leaves, or starts empty if those match neither checkpoint. It reads the rest from the log. While a file is
-unreadable, the mirror fails `/health` and deletes nothing. It treats the file as damaged only if a new file is readable
-and the log attests the latest head.
+every 10 minutes (within 1% of a core), when a request finds damage, or when a file disappears. If anything differs but
+the leaves match the head's checkpoint, it derives the other files from them again. Otherwise it does the same for
+`synced-head`, and reads the rest from the log. While the leaves match neither head, or a file is unreadable, the mirror
+fails `/health` and deletes nothing. It starts from an empty directory only once the log attests the latest head, and for
+an unreadable file only if a new file is readable.
 
 ### Caches of a mirror
 

@@ -184,8 +184,9 @@ impl EvidenceWriter {
                 Err(error) => {
                     tracing::warn!(%error, %file, "the evidence files are damaged; rebuilding them");
                     // A return to the synced head would discard the later leaves, so this comes first.
-                    match VerifiedLeaves::read(&directory, file, genesis) {
-                        Ok(leaves) => return leaves.reindex(&directory, genesis),
+                    let leaves = VerifiedLeaves::read(&directory, file, genesis);
+                    match leaves.and_then(|leaves| leaves.reindex(&directory, genesis)) {
+                        Ok(writer) => return Ok(writer),
                         Err(error) if may_be_transient(&error) && !is_replaceable => {
                             return Err(error);
                         }
