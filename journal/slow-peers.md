@@ -34,6 +34,7 @@ It is no regression: the first run, with an earlier build, has the same growing 
 | Before | about 100 | 34.7 s | 816 |
 | Slots for each source, but requests still copied unlocated | 270 | 14.6 s | 655 |
 | With requests located too | 450 | 9.8 s | 10 |
+| The same, twice more | about 200 | 1.4 s; 5.6 s | 0 |
 
 The rest are probably blobs that one fast mirror had just copied from the slow one, and that the other located at its next query. The change has not run at full size.
 
