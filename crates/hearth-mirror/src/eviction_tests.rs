@@ -83,3 +83,21 @@ async fn a_full_disk_without_bindings_ends_the_pause_only_if_a_blob_is_refused()
     };
     assert!(is_next_pass_early(FULL_DISK_RESERVE_BYTES, refuse_blob).await);
 }
+
+#[tokio::test]
+async fn a_replay_ends_with_charges_only_for_the_blobs_that_are_placed_here() {
+    const BLOB_BYTES: u64 = 4096;
+    let get_url = |index| format!("http://127.0.0.1:{}", 7600 + index);
+    let (_root, mirror) = open_configured_mirror(|config| config.url = Some(get_url(0)));
+    mirror.state.ensure_open().unwrap();
+    let blobs = Vec::from_iter((0..100).map(|byte| bind_source(&mirror, byte, BLOB_BYTES)));
+    let mut charter = mirror.placement.read().charter.clone();
+    charter.services.mirror_urls = (0..6).map(get_url).collect();
+    mirror.adopt_charter(charter, &[]);
+    mirror.finish_catch_up().unwrap();
+    let is_placed = |blob: &&BlobRef| mirror.placement.read().is_holder(blob.id);
+    let placed_count = blobs.iter().filter(is_placed).count() as u64;
+    assert!((1..100).contains(&placed_count));
+    let usage = mirror.store.database.read(budget::read_usage).unwrap();
+    assert_eq!(usage.size, placed_count * BLOB_BYTES);
+}

@@ -278,7 +278,11 @@ impl Mirror {
             };
             let changes = mirror.apply_page(&page, end, table_position)?;
             // A queue of the whole history would slow the replay. The scan that follows it finds the rest.
-            let should_queue = page.is_current || mirror.has_caught_up.load(Relaxed);
+            // It also finds this page's blobs if their placement is about to change.
+            let read_sequence = |state: &LogState| Ok(state.get_registry().get_charter().sequence);
+            let should_queue = mirror.has_caught_up.load(Relaxed)
+                || (page.is_current
+                    && mirror.state.read(read_sequence)? <= mirror.get_charter_sequence());
             let is_applied = mirror.apply_changes(changes, table_position..end, should_queue)?;
             if is_applied && page.is_current && !mirror.has_caught_up.load(Relaxed) {
                 mirror.load_positions()?;
