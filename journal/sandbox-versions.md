@@ -59,7 +59,7 @@ Versions 2 to 4 have these defects:
   its nice value.
 - A build can take a lease on an input, which blocks other builds.
 - The host's file system can clamp a time before 1902 or after 2037, and a root script sees the change times of an overlay.
-- A replaced file is known by the spelling of its path, and an edit under `make -j` stalls the build while the file is hashed.
+- A replaced file is known by the spelling of its path.
 - The stub counts toward `RLIMIT_AS`, and a program that unmaps its vDSO crashes.
 - `getrandom` returns no short count, and a random device rejects `pread` and `sendfile`.
 - The outputs of one input appear on different devices. `removexattr` and `name_to_handle_at` reach the host's file system.

@@ -93,7 +93,7 @@ define_features! {
         rejects_leases,
         /// An explicit file time outside the range of 32-bit seconds does not depend on the file system.
         pins_distant_file_times,
-        /// A replaced file is recognized by its resolved path, and an edit of a large one without reading it.
+        /// A replaced file is recognized by its resolved path.
         resolves_edited_files,
         /// `getrandom` returns a short count for a buffer that is only partly writable.
         has_partial_getrandom,

@@ -11,3 +11,5 @@
 **Cost.** In a root script, `chmod` of such a file changes no visible time.
 
 **Tests.** `sandbox/layer_change_times_depend_on_overlay`.
+
+The first fix showed a dated FIFO as the epoch (`sandbox/layer_fifo_time_reads_as_epoch`, from an independent model-run test). FIFOs and sockets now keep such a time.

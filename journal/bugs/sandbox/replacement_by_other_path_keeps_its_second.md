@@ -8,6 +8,6 @@
 
 **Fix.** From version 5, the directory of the path is resolved first. Its inode number would also follow a renamed directory, but whether a number is reused depends on the file system.
 
-**Cost.** On a loaded machine, creating 20,000 files took 1.25 to 1.51 s, against 1.15 to 1.40 s before.
+**Failed attempt.** `canonicalize` is quadratic in the depth, and stalled a build with 1,300 levels (`sandbox/files_in_deep_directory_stall_build`, from an independent model-run test). The link of an `O_PATH` descriptor replaced it.
 
 **Tests.** `sandbox/replacement_by_other_path_keeps_its_second`.

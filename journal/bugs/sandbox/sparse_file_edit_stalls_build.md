@@ -6,8 +6,8 @@
 
 **Cause.** The supervisor's only thread hashed the file before and after the edit, to see whether the content had changed.
 
-**Fix.** From version 5, it reads no file above 32 MiB, and compares the inode and the real modification time instead. Skipping holes was rejected, because a dense file stalls the build too.
+**Fix.** The hash skips holes with `SEEK_DATA`, and omits blocks of zeros, so it distinguishes the same contents as before, in every version. A dense file is still read whole.
 
-**Cost.** Rewriting such a file with equal content advances the file clock by 1 s.
+**Failed attempt.** Above 32 MiB, the real modification time stood for the content. An independent model-run test showed that `ranlib` then moved other jobs' seconds (`sandbox/large_ranlib_changes_parallel_times`), and that tmpfs misses a write through a mapping (`sandbox/large_mapped_edit_depends_on_file_system`).
 
 **Tests.** `sandbox/sparse_file_edit_stalls_build`, and `parallel_job_edits_a_huge_file_without_a_stall`.

@@ -307,19 +307,22 @@ impl Filter {
                 self.add_conditional(libc::SYS_recvfrom, 3, BPF_JSET, &wait_all, TRACE, ALLOW);
             }
         }
-        let mut fcntl_rule = vec![
-            load_word(ARGUMENTS + 8),
-            jump_if(BPF_JEQ, libc::F_SETPIPE_SZ as u32, 0, 1),
-            return_action(TRACE),
-        ];
         if features.emulates_random_calls {
             // A random stream must stay blocking.
-            let test = test_argument(2, BPF_JSET, &[libc::O_NONBLOCK as u32], TRACE, ALLOW);
-            fcntl_rule.push(jump_if(BPF_JEQ, libc::F_SETFL as u32, 0, test.len() as u8));
-            fcntl_rule.extend(test);
+            let mut body = vec![
+                load_word(ARGUMENTS + 8),
+                jump_if(BPF_JEQ, libc::F_SETFL as u32, 1, 0),
+                return_action(ALLOW),
+            ];
+            body.extend(test_argument(
+                2,
+                BPF_JSET,
+                &[libc::O_NONBLOCK as u32],
+                TRACE,
+                ALLOW,
+            ));
+            self.add_rule(&[libc::SYS_fcntl], body);
         }
-        fcntl_rule.push(return_action(ALLOW));
-        self.add_rule(&[libc::SYS_fcntl], fcntl_rule);
         if features.keeps_unmapped_stub {
             self.add_conditional(
                 libc::SYS_munmap,

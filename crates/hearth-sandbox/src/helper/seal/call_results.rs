@@ -8,7 +8,7 @@ use super::disk_errors::{DISK_ERRORS, find_failed_file_call};
 use super::input_locks::InputLocks;
 use super::page_faults::find_failed_page_fault;
 use super::partial_failures::check_partial_result;
-use super::shared_limits::{PipeQuota, SHARED_LIMIT_CALLS, find_exhausted_limit, find_space_fault};
+use super::shared_limits::{SHARED_LIMIT_CALLS, find_exhausted_limit, find_space_fault};
 use super::signal_target::{SignalTargets, restore_signal_code};
 use super::signals::OwnKills;
 use super::stub::is_file_call;
@@ -20,7 +20,6 @@ use crate::protocol::Report;
 #[derive(Default)]
 pub(super) struct CallResults {
     pub input_locks: InputLocks,
-    pipe_quota: PipeQuota,
 }
 
 impl CallResults {
@@ -73,9 +72,6 @@ impl CallResults {
                 find_outside_record(tracee, &registers, own_kills, signal_targets)
             }
             libc::SYS_flock => self.finish_lock_call(tracee, Some(result)),
-            libc::SYS_pipe | libc::SYS_pipe2 | libc::SYS_fcntl => self
-                .pipe_quota
-                .check_call(tracee, number, arguments, result),
             _ if SHARED_LIMIT_CALLS.contains(&number) => {
                 find_exhausted_limit(tracee, number, arguments[0], result)
             }

@@ -45,9 +45,7 @@ struct RoundGrowth {
 impl RoundGrowth {
     fn add_interval(&mut self, interval: u64) {
         // A short interval lies between two rounds.
-        if self.round_count >= CALIBRATION_ROUND_COUNT
-            || interval < MILLISECOND.max(self.duration / 16)
-        {
+        if interval < MILLISECOND.max(self.duration / 16) {
             return;
         }
         let percentage = interval.saturating_mul(100) / self.duration.max(1);

@@ -504,9 +504,6 @@ impl<'a, 'b> Call<'a, 'b> {
             {
                 self.start_transfer()
             }
-            libc::SYS_fcntl if second as i32 == libc::F_SETPIPE_SZ => {
-                Disposition::RunUntilExit(Completion::RestoreArguments)
-            }
             libc::SYS_fcntl => self.keep_random_stream_blocking(),
             libc::SYS_ioctl if second as u32 == libc::FIONBIO as u32 => {
                 self.keep_random_stream_blocking()

@@ -8,6 +8,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 
+use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketType};
 
 use super::emulate::{Call, Completion, Disposition};
@@ -67,6 +68,11 @@ impl Call<'_, '_> {
                 &[],
             );
             return Some(Disposition::RunUntilExit(Completion::RestoreArguments));
+        }
+        // A write that fails with EAGAIN would discard bytes. After EINVAL, a program uses `read` instead.
+        let output_flags = fcntl_getfl(self.tracee.open_descriptor(first)?).ok()?;
+        if output_flags.contains(OFlags::NONBLOCK) {
+            return None;
         }
         let length = fourth.min(MAX_SENT_BYTES);
         let (address, bytes) = self

@@ -1,7 +1,7 @@
 //! Finds the calls that have failed at a limit which the build shares with the host's other programs.
 
-use std::collections::{HashMap, HashSet};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::collections::HashSet;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 
 use libc::c_long;
@@ -13,62 +13,18 @@ use super::tracee::{Tracee, list_numbered_entries};
 use crate::helper::mounts::MAX_PSEUDO_TERMINAL_COUNT;
 use crate::protocol::Report;
 
-pub(in crate::helper) const SHARED_LIMIT_CALLS: [c_long; 7] = [
+pub(in crate::helper) const SHARED_LIMIT_CALLS: [c_long; 5] = [
     libc::SYS_inotify_add_watch,
     libc::SYS_inotify_init,
     libc::SYS_inotify_init1,
     libc::SYS_io_setup,
     libc::SYS_mq_open,
-    libc::SYS_pipe,
-    libc::SYS_pipe2,
 ];
 
 /// The default of `fs.aio-max-nr`. A larger request is refused on an idle machine too.
 const DEFAULT_MAX_AIO_EVENT_COUNT: u32 = 65_536;
-const DEFAULT_PIPE_BYTES: usize = 64 << 10;
-/// The default of `fs.pipe-max-size`.
-const DEFAULT_MAX_PIPE_BYTES: u32 = 1 << 20;
-/// The default of `fs.pipe-user-pages-soft`.
-const DEFAULT_PIPE_QUOTA_BYTES: usize = 64 << 20;
 const PSEUDO_TERMINAL_MULTIPLEXER: u64 = libc::makedev(5, 2);
 const PSEUDO_TERMINAL_SLAVE_MAJOR: u32 = 136;
-
-/// Beyond a quota for all programs of the user, Linux shrinks each new pipe and enlarges none.
-#[derive(Default)]
-pub(super) struct PipeQuota {
-    /// The build has itself held most of the quota, so it can meet the quota on every machine.
-    is_used_by_build: bool,
-}
-
-impl PipeQuota {
-    /// Call it after `pipe`, `pipe2` or `fcntl` has returned `result`.
-    pub(super) fn check_call(
-        &mut self,
-        tracee: Tracee,
-        number: c_long,
-        [first, second, third]: [u64; 3],
-        result: i64,
-    ) -> Option<Report> {
-        let is_refused = match (number, i32::try_from(-result).ok()?) {
-            _ if self.is_used_by_build => false,
-            (libc::SYS_fcntl, error) => {
-                (second as i32, error) == (libc::F_SETPIPE_SZ, libc::EPERM)
-                    && third as u32 <= DEFAULT_MAX_PIPE_BYTES
-            }
-            (_, 0) => {
-                let [descriptors] = tracee.read_words(first)?;
-                get_pipe_capacity(&tracee.open_descriptor(descriptors)?)? < DEFAULT_PIPE_BYTES
-            }
-            (_, error) => error == libc::ENFILE,
-        };
-        if !is_refused {
-            return None;
-        }
-        self.is_used_by_build = sum_pipe_capacities() >= DEFAULT_PIPE_QUOTA_BYTES / 2;
-        (!self.is_used_by_build)
-            .then(|| create_limit_report(number, "fs.pipe-user-pages-soft or fs.pipe-max-size"))
-    }
-}
 
 /// Returns a copy of each descriptor of the build, one at a time.
 fn list_descriptors() -> impl Iterator<Item = OwnedFd> {
@@ -76,18 +32,6 @@ fn list_descriptors() -> impl Iterator<Item = OwnedFd> {
         list_numbered_entries(&format!("/proc/{id}/fd"))
             .filter_map(move |descriptor| Tracee(id).open_descriptor(descriptor as u64))
     })
-}
-
-fn get_pipe_capacity(file: &OwnedFd) -> Option<usize> {
-    // SAFETY: the command takes no argument.
-    usize::try_from(unsafe { libc::fcntl(file.as_raw_fd(), libc::F_GETPIPE_SZ) }).ok()
-}
-
-/// Returns the bytes that the pipes of the whole build can hold.
-fn sum_pipe_capacities() -> usize {
-    let pipes = list_descriptors()
-        .filter_map(|file| Some((fstat(&file).ok()?.st_ino, get_pipe_capacity(&file)?)));
-    HashMap::<_, _>::from_iter(pipes).values().sum()
 }
 
 /// A terminal loses its entry when its master is closed, and its number only when its slave is too.

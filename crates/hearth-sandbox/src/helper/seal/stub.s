@@ -827,6 +827,9 @@ hearth_stub_{image}_leave:
 2:
     shr edx, 12
     mov r9d, {input_file_types}
+.if {version} >= 5
+    or r9d, 1 << 1 | 1 << 12            // DT_FIFO and DT_SOCK, which a root script can have dated
+.endif
     bt r9d, edx
     jnc 3f
     cmp rax, [{max_input_time}]

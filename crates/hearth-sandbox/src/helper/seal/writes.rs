@@ -12,12 +12,13 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use hearth_core::SandboxFeatures;
 use libc::{AT_FDCWD, O_CREAT, O_EXCL, O_TRUNC};
-use rustix::fs::{FileType, Mode, OFlags, Stat};
+use rustix::fs::{FileType, Mode, OFlags, SeekFrom, Stat};
 
 use super::emulate::{Call, Completion, Disposition};
 use super::file_clock::{FileClock, MICROSECOND, SECOND};
@@ -32,8 +33,7 @@ const MAX_ORDERED_FILE_COUNT: u64 = 256;
 const MAX_SEPARATE_EDIT_COUNT: u64 = 4;
 /// A program that dates a file at most this far ahead means it to be in the future.
 const MAX_DELIBERATE_LEAD: u64 = 2 * 86_400 * SECOND;
-/// The whole build waits while a file is hashed, so every write to a larger one counts as other content.
-const MAX_HASHED_BYTES: u64 = 32 << 20;
+const HASHED_BLOCK_BYTES: usize = 64 << 10;
 
 /// The writes of one process. A batch lasts until a child exits.
 #[derive(Default)]
@@ -97,18 +97,10 @@ impl WriteHistory {
     fn add_path(&mut self, path: &Path) -> bool {
         let parent = path.parent().filter(|_| self.resolves_edited_files);
         let resolved_path =
-            parent.and_then(|parent| Some(parent.canonicalize().ok()?.join(path.file_name()?)));
+            parent.and_then(|parent| Some(resolve_directory(parent)?.join(path.file_name()?)));
         !self
             .path_hashes
             .insert(hash_path(resolved_path.as_deref().unwrap_or(path)))
-    }
-
-    fn get_max_hashed_bytes(&self) -> u64 {
-        if self.resolves_edited_files {
-            MAX_HASHED_BYTES
-        } else {
-            u64::MAX
-        }
     }
 
     /// Moves each overwritten file that has other content but the same signature to a new second.
@@ -122,11 +114,10 @@ impl WriteHistory {
             rewrite.process_id == process_id
                 && !rustix::fs::stat(&rewrite.path).is_ok_and(|status| status.st_size == 0)
         };
-        let max_bytes = self.get_max_hashed_bytes();
         for rewrite in self.rewrites.extract_if(.., is_complete) {
             if let Ok(status) = rustix::fs::stat(&rewrite.path)
                 && get_signature(clock, &status) == rewrite.signature
-                && hash_file(&rewrite.path, max_bytes) != rewrite.content_hash
+                && hash_file(&rewrite.path) != rewrite.content_hash
             {
                 clock.advance_to(clock.get_rounded_time() + SECOND)?;
                 clock.touch_file(&rewrite.path, &status)?;
@@ -305,7 +296,6 @@ impl Call<'_, '_> {
 
     fn add_rewrite(&mut self, path: PathBuf, status: &Stat) {
         let clock = &self.shared.file_clock;
-        let max_bytes = self.shared.writes.get_max_hashed_bytes();
         let rewrites = &mut self.shared.writes.rewrites;
         let signature = get_signature(clock, status);
         if signature.1 == clock.get_time() / SECOND
@@ -315,7 +305,7 @@ impl Call<'_, '_> {
         {
             rewrites.push(Rewrite {
                 process_id: self.task.process.borrow().id,
-                content_hash: hash_file(&path, max_bytes),
+                content_hash: hash_file(&path),
                 path,
                 signature,
             });
@@ -347,8 +337,7 @@ impl Call<'_, '_> {
         let needs_new_second = clock.has_implicit_time(&new_status)
             && match rustix::fs::lstat(&target).ok().filter(is_file) {
                 Some(status) if get_signature(clock, &status) == signature => {
-                    let max_bytes = self.shared.writes.get_max_hashed_bytes();
-                    hash_file(&source, max_bytes) != hash_file(&target, max_bytes)
+                    hash_file(&source) != hash_file(&target)
                 }
                 Some(_) => is_recent && !self.is_parallel_job(),
                 None => is_recent && was_written,
@@ -433,21 +422,33 @@ fn get_signature(clock: &FileClock, status: &Stat) -> (i64, u64) {
     (status.st_size, clock.get_modification_time(status) / SECOND)
 }
 
-/// Above `max_bytes`, the inode and the real modification time stand for the content.
-fn hash_file(path: &Path, max_bytes: u64) -> Option<blake3::Hash> {
+/// `canonicalize` would take a time that is quadratic in the depth.
+fn resolve_directory(path: &Path) -> Option<PathBuf> {
+    let directory = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    std::fs::read_link(format!("/proc/self/fd/{}", directory.as_raw_fd())).ok()
+}
+
+/// Reads no hole. It omits each block of zeros, so the hash does not depend on which ones are allocated.
+fn hash_file(path: &Path) -> Option<blake3::Hash> {
     // The build can replace the file with a pipe or a device at any time.
     let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
     let file = std::fs::File::from(rustix::fs::open(path, flags, Mode::empty()).ok()?);
-    let status = file.metadata().ok()?;
-    if status.len() > max_bytes {
-        let version = (status.ino(), status.mtime(), status.mtime_nsec());
-        return Some(blake3::hash(&borsh::to_vec(&version).ok()?));
+    let length = file.metadata().ok()?.len();
+    let mut hasher = blake3::Hasher::new();
+    let mut buffer = vec![0; HASHED_BLOCK_BYTES];
+    let mut offset = 0;
+    while offset < length {
+        offset = match rustix::fs::seek(&file, SeekFrom::Data(offset)) {
+            Ok(start) if start < length => start - start % HASHED_BLOCK_BYTES as u64,
+            Ok(_) | Err(rustix::io::Errno::NXIO) => break,
+            Err(_) => return None,
+        };
+        let block = &mut buffer[..HASHED_BLOCK_BYTES.min((length - offset) as usize)];
+        file.read_exact_at(block, offset).ok()?;
+        if block.iter().any(|byte| *byte != 0) {
+            hasher.update(&offset.to_le_bytes()).update(block);
+        }
+        offset += HASHED_BLOCK_BYTES as u64;
     }
-    let content = io::Read::take(&file, status.len());
-    Some(
-        blake3::Hasher::new()
-            .update_reader(content)
-            .ok()?
-            .finalize(),
-    )
+    Some(hasher.update(&length.to_le_bytes()).finalize())
 }
