@@ -145,7 +145,7 @@ fn format_launcher(executable: &Path, fallbacks: &[&Path]) -> Vec<u8> {
                 .concat(),
             );
         }
-        script.extend(b"echo \"$0: hearth has moved; run 'hearth env'\" >&2; exit 127\n");
+        script.extend(b"echo \"$0: cannot find hearth; run 'hearth env'\" >&2; exit 127\n");
         script
     } else if path.len() <= MAX_INTERPRETER_PATH_BYTES && !path.iter().any(u8::is_ascii_whitespace)
     {

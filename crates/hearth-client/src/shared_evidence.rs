@@ -19,7 +19,7 @@ const FILE_NAME: &str = "shared-evidence";
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// The installed packages of each channel, under its latest release and under each pinned one.
+/// The installed packages of each channel, under its latest release and under the one that each came from.
 type Selection = BTreeMap<(ChannelName, Option<u64>), BTreeSet<PackageName>>;
 
 pub(crate) struct SharedEvidence {
@@ -43,7 +43,7 @@ impl Client {
                 .into_iter()
                 .flat_map(|current| current.manifest.roots);
             for (name, root) in roots {
-                for sequence in [None, root.is_pinned.then_some(root.release_sequence)] {
+                for sequence in [None, Some(root.release_sequence)] {
                     let names = selection
                         .entry((root.channel.clone(), sequence))
                         .or_default();
@@ -195,7 +195,8 @@ impl SharedEvidence {
             let verifier = self.client.create_verifier(ClientState::default(), query);
             verifier.create_request()
         };
-        for ((channel, release_sequence), names) in &self.selection {
+        // A copy that reaches its limit omits the oldest releases.
+        for ((channel, release_sequence), names) in self.selection.iter().rev() {
             let query = Query {
                 release_sequence: *release_sequence,
                 ..Query::new(channel.clone(), names.iter().cloned())

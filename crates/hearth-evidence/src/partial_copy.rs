@@ -159,6 +159,26 @@ fn visit_request(snapshot: &mut Snapshot, mut request: BundleRequest) -> Result<
     }
 }
 
+/// Visits each request for a latest release, and as many others as half of the remaining reads allow.
+fn visit_requests(snapshot: &mut Snapshot, requests: &[BundleRequest]) -> Result<(), ReadError> {
+    let (latest_requests, other_requests): (Vec<_>, Vec<_>) = requests
+        .iter()
+        .partition(|request| request.release_sequence.is_none());
+    for request in latest_requests {
+        visit_request(snapshot, request.clone())?;
+    }
+    let reserved_bytes = snapshot.remaining_bytes / 2;
+    snapshot.remaining_bytes -= reserved_bytes;
+    let result = other_requests
+        .into_iter()
+        .try_for_each(|request| visit_request(snapshot, request.clone()));
+    snapshot.remaining_bytes += reserved_bytes;
+    match result {
+        Err(ReadError::Lookup(LookupError::TooLarge)) => Ok(()),
+        result => result,
+    }
+}
+
 /// Reads every roster, because a client's own decide from which leaves it derives the others.
 fn visit_rosters(snapshot: &mut Snapshot) -> Result<(), ReadError> {
     let mut sequences = BTreeSet::new();
@@ -251,9 +271,7 @@ impl PartialCopy {
             }),
         });
         let mut snapshot = Snapshot::new(recorder.clone(), head, Arc::default());
-        for request in requests {
-            visit_request(&mut snapshot, request.clone())?;
-        }
+        visit_requests(&mut snapshot, requests)?;
         visit_rosters(&mut snapshot)?;
         let recent_indexes = (size.saturating_sub(MAX_LAG_LEAF_COUNT + 1)..size)
             .step_by(1 << HASH_LEVEL_HEIGHT)

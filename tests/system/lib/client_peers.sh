@@ -11,16 +11,6 @@ prepare_peer() {
   copy_mirror "$WORK/evidence-only"
   rm -r "$WORK/evidence-only/blobs"
 }
-run_in_peer_namespace() { nsenter --net --target "$NAMESPACE_PID" "$@"; }
-# Creates the peer's network namespace. Its `eth0` (192.168.77.2) is connected to this namespace's `lan0` (192.168.77.1).
-create_peer_namespace() {
-  [ -z "$(ip -o address show scope global)" ] || fail_setup "this network namespace has an interface other than loopback"
-  unshare --net sleep 600 &
-  NAMESPACE_PID=$!; EXTRA_PIDS+=("$!")
-  for _ in $(seq 100); do [ "$(readlink "/proc/$NAMESPACE_PID/ns/net")" != "$(readlink /proc/self/ns/net)" ] && break; sleep 0.1; done
-  { ip link add lan0 type veth peer name eth0 netns "$NAMESPACE_PID" && ip address add 192.168.77.1/24 dev lan0 && ip link set lan0 up &&
-    run_in_peer_namespace sh -ec 'ip link set lo up; ip link set eth0 up; ip address add 192.168.77.2/24 dev eth0'; } || fail_setup "veth pair"
-}
 # Starts `hearth share` in the peer's namespace, with the given arguments.
 start_sharing() {
   nsenter --net --target "$NAMESPACE_PID" hearth --home "$WORK/peer" share "$@" >"$WORK/share.log" 2>&1 &
