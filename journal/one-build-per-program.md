@@ -17,3 +17,14 @@ These were decided by reasoning; only the chosen ones were built.
 | | **64 KiB of entries, then a union of all** | chosen. The union is in name order and named by its sources, so programs with the same view share it |
 
 Beyond the 64 KiB, a name that two packages have is decided by name order instead of by the distance from the program.
+
+## Cost
+
+Median CPU time of a launcher, alternating with 6030c1fb, on a machine with a load of about 300. Each package has `bin`, `include` and `site-packages`.
+
+| Closure | Starts | Before | After |
+|---|---|---|---|
+| 1 package | 101 | 19.4 ms | 19.9 ms |
+| 1,501 packages | 21 | 180.5 ms | 180.3 ms |
+
+With 20,001 packages the start failed before. Under that load it now takes 4.0 s of wall time, and 8.9 s for the first, which writes the unions.

@@ -48,7 +48,9 @@ impl Profile {
         name: &OsStr,
     ) -> io::Result<PathBuf> {
         let alias = self.describe_alias(manifest, owner, program, name)?;
-        let _owner = OwnerGuard::acquire(self.get_directory());
+        // Under an earlier version, root may have created either directory.
+        let existing_directory = alias.root.ancestors().find(|path| path.exists());
+        let _owner = existing_directory.and_then(OwnerGuard::acquire);
         if !alias.exists() {
             alias.create(&self.get_store(), &self.lock_aliases()?)?;
         }
@@ -163,7 +165,7 @@ impl Profile {
             let mut successor = None;
             if manifest.find_program_owner(&store, program) == Some(&owner) {
                 let create_successor = || {
-                    let _owner = OwnerGuard::acquire(self.get_directory());
+                    let _owner = OwnerGuard::acquire(&self.get_aliases_directory());
                     let alias = self.describe_alias(&manifest, &owner, program, name)?;
                     alias.create(&store, &lock)?;
                     alias.link_other_packages().map(|()| alias.root)

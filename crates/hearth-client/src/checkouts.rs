@@ -13,20 +13,27 @@ use hearth_io::fs::{
 };
 
 use crate::directories::list_parsed_names;
-use crate::location::{compute_location_id, is_absent};
+use crate::location::{compute_directory_id, compute_location_id, is_absent};
 use crate::store::StoreWriter;
 use crate::{ClientError, Generation, Profile, Project, Reporter};
 
 /// A symlink to the project file.
 const PROJECT_LINK_NAME: &str = "project";
-/// Precedes the location id in the name of a checkout's file.
+/// A checkout's file is named `checkout-<location id>-<directory id>`.
 const CHECKOUT_PREFIX: &str = "checkout-";
+/// The hash of the lock file from which the user has moved the profile away since the last `sync`.
+const OVERRIDDEN_LOCK_FILE_NAME: &str = "overridden-lock";
 
 impl Profile {
     pub(crate) fn link_project(&self, project_file: &Path) -> io::Result<()> {
         create_directory(self.get_directory())?;
         self.add_checkout(project_file)?;
+        ignore_not_found(fs_err::remove_file(self.get_overridden_lock_path()))?;
         replace_symlink(&self.get_directory().join(PROJECT_LINK_NAME), project_file)
+    }
+
+    fn get_overridden_lock_path(&self) -> PathBuf {
+        self.get_directory().join(OVERRIDDEN_LOCK_FILE_NAME)
     }
 
     fn read_project_path(&self) -> Option<PathBuf> {
@@ -34,23 +41,28 @@ impl Profile {
         link.read_link().ok()
     }
 
-    fn compute_checkout_path(&self, project_file: &Path) -> io::Result<PathBuf> {
-        let name = format!("{CHECKOUT_PREFIX}{}", compute_location_id(project_file)?);
-        Ok(self.get_directory().join(name))
-    }
-
+    /// Replaces the files of the same location, and those of the same directory under another host name.
     fn add_checkout(&self, project_file: &Path) -> io::Result<()> {
-        let path = self.compute_checkout_path(project_file)?;
-        if !path.exists() {
-            write_durable(&path, b"")?;
+        let location_id = compute_location_id(project_file)?;
+        let directory_id = compute_directory_id(&project_file.with_file_name(""));
+        let ids = [&location_id, directory_id.as_ref().unwrap_or(&location_id)];
+        let own_name = format!("{CHECKOUT_PREFIX}{}-{}", ids[0], ids[1]);
+        let names = self.list_checkouts()?;
+        if !names.contains(&own_name) {
+            write_durable(&self.get_directory().join(&own_name), b"")?;
+        }
+        for name in names {
+            if name != own_name && ids.iter().any(|id| name.contains(*id)) {
+                fs_err::remove_file(self.get_directory().join(name))?;
+            }
         }
         Ok(())
     }
 
-    fn count_checkouts(&self) -> io::Result<usize> {
-        let names = list_parsed_names::<String>(self.get_directory())?;
-        let is_checkout = |name: &&String| name.starts_with(CHECKOUT_PREFIX);
-        Ok(names.iter().filter(is_checkout).count())
+    fn list_checkouts(&self) -> io::Result<Vec<String>> {
+        let mut names = list_parsed_names::<String>(self.get_directory())?;
+        names.retain(|name| name.starts_with(CHECKOUT_PREFIX));
+        Ok(names)
     }
 
     /// Leaves the profile without a current generation once each checkout is known to be deleted.
@@ -62,22 +74,25 @@ impl Profile {
         let Some(project_file) = self.read_project_path() else {
             return Ok(());
         };
-        let checkout_count = self.count_checkouts()?;
+        let names = self.list_checkouts()?;
         if !is_absent(&project_file) {
-            // Earlier versions recorded no checkout. A collection must also work on a full disk.
-            if checkout_count == 0 && project_file.exists() {
+            // Earlier versions recorded no checkout, and the host's name may have changed.
+            let is_known = compute_directory_id(&project_file.with_file_name(""))
+                .is_some_and(|id| names.iter().any(|name| name.contains(&id)));
+            if (is_known || names.is_empty()) && project_file.exists() {
+                // A collection must also work on a full disk.
                 let _ = self.add_checkout(&project_file);
             }
             return Ok(());
         }
-        let checkout_path = self.compute_checkout_path(&project_file)?;
+        let location_id = compute_location_id(&project_file)?;
         let current_path = self.get_current_path();
-        if checkout_path.exists() {
-            if checkout_count == 1 {
+        if let Some(name) = names.iter().find(|name| name.contains(&location_id)) {
+            if names.len() == 1 {
                 ignore_not_found(fs_err::remove_file(&current_path))?;
                 sync_directory(self.get_directory())?;
             }
-            fs_err::remove_file(checkout_path)?;
+            fs_err::remove_file(self.get_directory().join(name))?;
         }
         if current_path.is_symlink() {
             reporter.report_warning(&format!(
@@ -91,8 +106,8 @@ impl Profile {
     /// Like [`Project::check_generation`], if several checkouts use this profile.
     pub fn check_shared_project(&self, generation: &Generation) -> Result<(), ClientError> {
         match self.read_project_path() {
-            Some(path) if self.count_checkouts()? > 1 => {
-                Project::from_file_path(&path).check_generation(generation)
+            Some(path) if self.list_checkouts()?.len() > 1 => {
+                Project::from_file_path(&path).check_generation(self, generation)
             }
             _ => Ok(()),
         }
@@ -100,8 +115,33 @@ impl Profile {
 }
 
 impl Project {
-    /// Fails if `generation` lacks a closure that the lock file names. `sync` reports an invalid file.
-    pub fn check_generation(&self, generation: &Generation) -> Result<(), ClientError> {
+    fn hash_lock(&self) -> io::Result<Vec<u8>> {
+        let bytes = fs_err::read(self.get_lock_path())?;
+        Ok(blake3::hash(&bytes).as_bytes().to_vec())
+    }
+
+    /// Precedes a change that the user makes to `profile` by hand, such as a rollback. If the profile
+    /// has this checkout's builds, it may then differ from the lock file until that changes or `sync` runs.
+    pub fn override_lock(&self, profile: &Profile) -> Result<(), ClientError> {
+        let generation = profile.read_current()?;
+        if generation.number != 0 && self.check_generation(profile, &generation).is_ok() {
+            write_durable(&profile.get_overridden_lock_path(), &self.hash_lock()?)?;
+        }
+        Ok(())
+    }
+
+    /// Fails if `generation` of `profile` lacks a closure that the lock file names. `sync` reports an
+    /// invalid file.
+    pub fn check_generation(
+        &self,
+        profile: &Profile,
+        generation: &Generation,
+    ) -> Result<(), ClientError> {
+        if let Ok(hash) = std::fs::read(profile.get_overridden_lock_path())
+            && self.hash_lock().is_ok_and(|own_hash| own_hash == hash)
+        {
+            return Ok(());
+        }
         let Some(lock) = self
             .read_lock()
             .ok()

@@ -32,7 +32,7 @@ pub(crate) struct ProfileArguments {
 }
 
 impl ProfileArguments {
-    pub(crate) fn resolve_name(&self) -> anyhow::Result<ProfileName> {
+    fn resolve_name(&self) -> anyhow::Result<ProfileName> {
         Ok(if self.project {
             Project::find_enclosing(".".as_ref())
                 .map_err(convert_client_error)?
@@ -49,6 +49,17 @@ impl ProfileArguments {
         ))
     }
 
+    /// Opens the profile for a command that changes its packages without `sync`.
+    pub(crate) fn open_for_change(&self, context: &Context) -> anyhow::Result<Profile> {
+        let profile = self.open_profile(context)?;
+        if self.project {
+            // A rollback must also work with a damaged generation or a full disk.
+            let _ = Project::find_enclosing(".".as_ref())
+                .and_then(|project| project.override_lock(&profile));
+        }
+        Ok(profile)
+    }
+
     /// Calls [`Profile::pin_current`]. A project's profile must have what this checkout locks.
     pub(crate) fn pin_generation(
         &self,
@@ -57,7 +68,7 @@ impl ProfileArguments {
         let (generation, pin) = profile.pin_current().map_err(convert_client_error)?;
         if self.project {
             Project::find_enclosing(".".as_ref())
-                .and_then(|project| project.check_generation(&generation))
+                .and_then(|project| project.check_generation(profile, &generation))
                 .map_err(convert_client_error)?;
         }
         Ok((generation, pin))

@@ -8,6 +8,6 @@
 
 **Fix.** `sync` records the machine and the mount, and only an absence there is a deletion. See [the proofs of a collection](../../collection-proofs.md).
 
-**Cost.** A project that was deleted before this version saw it, or whose machine changed its name, stays until the user deletes the symlink that `gc` names.
+**Cost.** A project that was deleted before this version saw it, on a tmpfs, as an entry of `/`, or after a change of the host's name that no `sync` or `gc` has seen, stays until the user deletes the symlink that `gc` names.
 
 **Test.** The script, and `profile_of_two_checkouts_runs_only_the_locked_build_and_stays_for_both`.

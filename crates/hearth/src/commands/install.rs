@@ -64,7 +64,7 @@ impl SelectionArguments {
         ) -> Result<InstallReport, ClientError>,
     ) -> anyhow::Result<InstallReport> {
         let options = InstallOptions {
-            profile: self.profile.resolve_name()?,
+            profile: self.profile.open_for_change(context)?.get_name().clone(),
             channel: self.query.channel,
             release_sequence: self.query.release,
             ..InstallOptions::new(packages)

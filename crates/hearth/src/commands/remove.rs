@@ -25,7 +25,7 @@ struct Report {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let profile = arguments.profile.open_profile(context)?;
+    let profile = arguments.profile.open_for_change(context)?;
     let packages = BTreeSet::from_iter(arguments.packages);
     let generation = remove_packages(&profile, &packages, &ProgressReporter::new(context))
         .map_err(convert_client_error)?;

@@ -16,7 +16,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let profile = arguments.profile.open_profile(context)?;
+    let profile = arguments.profile.open_for_change(context)?;
     let generation = roll_back_profile(
         &context.get_directories()?,
         &profile,

@@ -1,0 +1,19 @@
+#!/bin/bash
+# CI: required
+# Promise: `gc` frees a project's profile once hearth.toml is deleted or moved (docs/developers.md).
+# Trigger: the machine's host name changes between two runs of `sync`, as with DHCP or with each new container on one volume. Then the project is deleted.
+# Expected: `gc --keep 0` empties the store. Got: it keeps the packages for ever, with a warning. CONTROL=1 keeps the host name.
+. "$(dirname "$0")/../lib/client.sh"
+start_network --operators 3
+write_source_program tool/bin/tool 'echo 1'; write_import_recipe tool 1; publish_collection staging
+mkdir "$WORK/project"; cd "$WORK/project" || exit 2
+printf '%s\n' 'packages = ["tool"]' 'channel = "staging"' >hearth.toml
+# shellcheck disable=SC2016
+run_on_host() { unshare --uts sh -ec 'hostname "$1"; shift; exec hearth -q "$@"' sh "$@"; }
+second_name=laptop.office; is_control && second_name=laptop.home
+{ run_on_host laptop.home sync && run_on_host "$second_name" sync; } || fail_setup sync
+cd /; rm -r "$WORK/project"
+{ run_on_host "$second_name" gc --keep 0 && run_on_host "$second_name" gc --keep 0; } || fail_setup gc
+tree_count=$(find "$HEARTH_HOME/data/store" -mindepth 1 -maxdepth 1 | wc -l)
+[ "$tree_count" = 0 ] || report_bug "gc keeps $tree_count tree of the deleted project"
+report_pass "gc freed the deleted project"
