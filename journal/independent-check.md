@@ -289,3 +289,17 @@ The author corrected two rules after they failed, and no other model has reviewe
 | A crowd turns `upgrade` into "not known" | Undecided: 24 threads of reads caused neither that nor any 429 |
 
 Not covered: power loss, TLS, S3, `blob_store`, and `lost` during a handover.
+
+## The check of 6030c1fb
+
+Three models tested that commit on real processes, on a machine whose load average was 14 to 533, so no timing counts.
+
+| Part | What ran | New bugs (model-labelled) |
+|---|---|---|
+| Histories | 25 runs under load, with 107,337 operations, 1,003 faults of 33 kinds, and checks that cover 127 promises, many in part. The checker found all 26 planted defects that applied | Rank 1: a damaged index [deleted the last copy of the log](bugs/mirror/damaged_index_deletes_last_log_copy.md). Two of rank 3 |
+| Clients | 1,183 installs, 423 syncs and 195 promotions with stale sources and 97 faults; mutated locks; encoded keys | Rank 1: four false verdicts of `verify`, and two published secrets. Three of rank 2, on yanks |
+| Upgrades and backups | Three rolling upgrades from a58d3112 with a rollback kept 2,445 receipts and 2,419 roots, and 292 challenges of its builds matched (`upgrade/rolling_upgrade_under_load`). 375 operations on mixed versions and 20 backups under kills lost nothing | Rank 1: a mirror's [rollback deleted its evidence](bugs/upgrade/mirror_rollback_deletes_evidence.md). One of rank 3 |
+
+The histories and the upgrades under load showed no loss. Each loss came from a trigger that a tester derived from the code. Not covered: exhausted descriptors, peers, and the upgrade of dashboards and caches.
+
+A fourth model then found 12 regressions in the next fixes of the sandbox and the client. One fix was undone, and three of the regressions are open.
