@@ -65,7 +65,14 @@ pub struct RecoveryClient {
     data_directory: PathBuf,
     /// How long the replica may take to begin with a request.
     timeout: Duration,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for RecoveryClient {
+    /// Closing would not release the lock while a child of another thread has yet to `exec`.
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
+    }
 }
 
 impl RecoveryClient {
@@ -87,7 +94,7 @@ impl RecoveryClient {
             result => Ok(Self {
                 data_directory: data_directory.to_owned(),
                 timeout,
-                _lock: result?,
+                lock: result?,
             }),
         }
     }
@@ -263,5 +270,17 @@ mod tests {
                 assert!(error.to_string().starts_with(expected), "{error}");
             }
         });
+    }
+
+    #[test]
+    fn an_inherited_descriptor_does_not_keep_the_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        fs_err::create_dir_all(Layout::new(directory.path()).raft_directory).unwrap();
+        let open_client = || RecoveryClient::open(directory.path(), Duration::ZERO);
+        let client = open_client().unwrap();
+        let _inherited_file = client.lock.try_clone().unwrap();
+        assert!(open_client().is_err());
+        drop(client);
+        open_client().unwrap();
     }
 }
