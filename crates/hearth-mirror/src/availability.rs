@@ -19,7 +19,7 @@ use hearth_state::{
     YankIndex,
 };
 use rayon::prelude::*;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::Mirror;
 use crate::eviction::Requester;
@@ -33,6 +33,8 @@ pub(crate) const MAX_CONCURRENT_REQUEST_COUNT: usize = 2;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a report waits for a permit. It is below the client's timeout.
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(8);
+/// A report on fewer derivations is cheap, so only the requests that waited for it share it.
+const MIN_REUSED_DERIVATION_COUNT: usize = 1000;
 
 pub(crate) type Derivations = HashMap<DerivationId, Arc<Derivation>>;
 /// A channel, a release's sequence, and the package and platform of an [`AvailabilityQuery`].
@@ -45,6 +47,8 @@ pub(crate) struct ReleaseReport<T> {
     log_size: u64,
     /// The channel's yanks, if every derivation was final. No other entry changes a status then.
     final_yanks: Option<Arc<YankIndex>>,
+    derivation_count: usize,
+    finished_at: Instant,
 }
 
 /// What a report is computed from.
@@ -101,6 +105,7 @@ impl Mirror {
         query: AvailabilityQuery,
         compute: impl FnOnce(Arc<Self>, ReleaseRows) -> F + Send + 'static,
     ) -> Result<T, HttpError> {
+        let arrived_at = Instant::now();
         let min_size = query.min_size;
         self.wait_for_entries(min_size).await?;
         let owned_channel = channel.clone();
@@ -113,7 +118,9 @@ impl Mirror {
             .await
             .map_err(HttpError::unavailable)?;
         let is_usable = |report: &ReleaseReport<T>| {
-            report.log_size >= min_size || report.final_yanks.as_ref() == Some(&yanks)
+            (report.log_size >= min_size || report.final_yanks.as_ref() == Some(&yanks))
+                && (report.derivation_count >= MIN_REUSED_DERIVATION_COUNT
+                    || report.finished_at >= arrived_at)
         };
         let platform = query.platform.clone().filter(|_| query.package.is_some());
         let key = (channel.clone(), sequence, query.package.clone(), platform);
@@ -138,9 +145,11 @@ impl Mirror {
             Ok(ReleaseReport {
                 log_size,
                 final_yanks: is_final.then(|| rows.yanks.clone()),
+                derivation_count: rows.derivations.len(),
                 value: compute(mirror.clone(), rows)
                     .await
                     .map_err(HttpError::unavailable)?,
+                finished_at: Instant::now(),
             })
         };
         let report = reports.get_report(key, is_usable, create_report).await?;
