@@ -5,8 +5,7 @@ use std::path::PathBuf;
 
 use hearth_api::UrlOverrides;
 use hearth_io::{HttpUrl, TlsConfig};
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,25 +44,11 @@ pub struct Options {
     /// A starting replica replays up to this many entries, and may copy a snapshot if it lacks more.
     pub min_snapshot_lag: u64,
     /// `s3://BUCKET/PREFIX` or a directory, to which this replica moves its oldest blobs.
-    #[serde(
-        skip_serializing_if = "Option::is_none",
-        deserialize_with = "deserialize_location"
-    )]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub blob_store: Option<String>,
     /// The blobs that stay on the replica's disk if it has a `blob_store`.
     #[serde(deserialize_with = "hearth_io::deserialize_size")]
     pub max_local_blob_bytes: u64,
-}
-
-fn deserialize_location<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Option<String>, D::Error> {
-    let text = String::deserialize(deserializer)?;
-    if text.contains("://") {
-        return Ok(Some(text));
-    }
-    let path = hearth_io::parse_path(&text).map_err(D::Error::custom)?;
-    Ok(Some(path.to_string_lossy().into_owned()))
 }
 
 impl Default for Options {

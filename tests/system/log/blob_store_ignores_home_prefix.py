@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# CI: required
 """Promise: docs/operators.md#configuration (`~/` in a path is expanded).
 
 Trigger: a replica has `blob_store = "~/store"`, and that directory exists.

@@ -13,7 +13,6 @@ mod manifest;
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -299,7 +298,6 @@ pub async fn create_backup(
 }
 
 /// Downloads the blobs of which neither the replica's disk nor its blob store has an intact copy.
-/// Those beyond `max_local_blob_bytes` go on to the blob store.
 async fn download_blobs(
     config: &Config,
     genesis: &Charter,
@@ -311,31 +309,19 @@ async fn download_blobs(
     let network = genesis.compute_network_id();
     let mut offloader =
         Offloader::open(&blobs, &config.options, network, CancellationToken::new())?;
-    let mut has_objects = false;
-    if let Some(blob_store) = &offloader {
-        match blob_store.check_availability().await {
-            Ok(has_marker) => has_objects = has_marker,
-            Err(error) => {
-                tracing::warn!(
-                    "restoring every blob to the disk, because `options.blob_store` is down: {error:#}"
-                );
-                offloader = None;
-            }
+    if let Some(blob_store) = &offloader
+        && let result @ (Ok(false) | Err(_)) = blob_store.check_availability().await
+    {
+        if let Err(error) = result {
+            tracing::warn!(
+                "restoring every blob to the disk, because `options.blob_store` is down: {error:#}"
+            );
         }
+        offloader = None;
     }
-    let local_bytes = AtomicU64::new(0);
-    let evict_if_excess = async |id| {
-        if let Some(offloader) = &offloader
-            && let Ok(size) = blobs.get_path(id).metadata().map(|status| status.len())
-            && local_bytes.fetch_add(size, Relaxed) + size > config.options.max_local_blob_bytes
-            && let Err(error) = offloader.evict_blob(id).await
-        {
-            tracing::warn!(%id, "cannot move a blob to the blob store: {error:#}");
-        }
-    };
     let download = async |id| {
         let is_present = match &offloader {
-            Some(offloader) if has_objects && !blobs.contains(id) => {
+            Some(offloader) if !blobs.contains(id) => {
                 offloader.verify_object(id).await.unwrap_or(false)
             }
             _ => {
@@ -343,17 +329,13 @@ async fn download_blobs(
                 run_blocking(move || blobs.verify(id).is_ok() && blobs.sync_blob(id).is_ok()).await
             }
         };
-        let outcome = if is_present {
-            CopyOutcome::Present
-        } else {
-            let download = storage.download_readable_blob(id, Some(&blobs), manifest_key);
-            if download.await?.is_err() {
-                return Ok(CopyOutcome::Missing);
-            }
-            CopyOutcome::Copied
-        };
-        evict_if_excess(id).await;
-        Ok(outcome)
+        if is_present {
+            return Ok(CopyOutcome::Present);
+        }
+        let download = storage.download_readable_blob(id, Some(&blobs), manifest_key);
+        Ok(download
+            .await?
+            .map_or(CopyOutcome::Missing, |()| CopyOutcome::Copied))
     };
     copy.copy_missing_blobs(download).await
 }

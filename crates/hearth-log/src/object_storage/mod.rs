@@ -144,12 +144,6 @@ fn open_bucket(bucket: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
 
 enum Backend {
     Bucket(Arc<dyn ObjectStore>),
-    /// Earlier releases percent-encoded this prefix, so the objects are below one of two.
-    AmbiguousBucket {
-        /// The literal prefix, and then the encoded one.
-        candidates: [Arc<dyn ObjectStore>; 2],
-        store: OnceCell<Arc<dyn ObjectStore>>,
-    },
     /// Any access can block forever, as on a network mount without its server.
     Directory {
         path: String,
@@ -198,23 +192,13 @@ impl ObjectStorage {
                 !bucket.is_empty() && !bucket.contains(['@', ':']),
                 "expected {S3_SCHEME}BUCKET or {S3_SCHEME}BUCKET/PREFIX"
             );
-            let prefix = format!("{prefix}/{network}");
-            Ok(Self::from_bucket(open_bucket(bucket)?, &prefix))
+            let prefix = Path::from(format!("{prefix}/{network}"));
+            Ok(Self::from_store(PrefixStore::new(
+                open_bucket(bucket)?,
+                prefix,
+            )))
         };
         open().with_context(|| format!("cannot use {}", hearth_io::redact_credentials(location)))
-    }
-
-    fn from_bucket(bucket: Arc<dyn ObjectStore>, prefix: &str) -> Self {
-        let encoded = Path::from(prefix);
-        let parts = Vec::from_iter(prefix.split('/').filter(|part| !part.is_empty()));
-        match Path::parse(parts.join("/")) {
-            Ok(literal) if literal != encoded => Self(Arc::new(Backend::AmbiguousBucket {
-                candidates: [literal, encoded]
-                    .map(|prefix| Arc::new(PrefixStore::new(bucket.clone(), prefix)) as _),
-                store: OnceCell::new(),
-            })),
-            _ => Self::from_store(PrefixStore::new(bucket, encoded)),
-        }
     }
 
     pub(crate) fn from_store(store: impl ObjectStore) -> Self {
@@ -224,17 +208,6 @@ impl ObjectStorage {
     async fn get_store(&self) -> anyhow::Result<&Arc<dyn ObjectStore>> {
         match &*self.0 {
             Backend::Bucket(store) => Ok(store),
-            Backend::AmbiguousBucket { candidates, store } => {
-                let select = async || {
-                    for candidate in candidates {
-                        if candidate.list(None).try_next().await?.is_some() {
-                            return Ok(candidate.clone());
-                        }
-                    }
-                    Ok(candidates[0].clone())
-                };
-                store.get_or_try_init(select).await
-            }
             Backend::Directory {
                 path,
                 network,
@@ -271,17 +244,12 @@ impl ObjectStorage {
     /// Returns whether the object exists and is not empty. It may be corrupt. Unlike the other
     /// methods, it may be cancelled any number of times.
     pub(crate) async fn has_object(&self, key: &str) -> anyhow::Result<bool> {
-        Ok(self.read_object_size(key).await? > 0)
-    }
-
-    /// Returns 0 for an absent object. It may be cancelled like [`Self::has_object`].
-    pub(crate) async fn read_object_size(&self, key: &str) -> anyhow::Result<u64> {
         let storage = self.clone();
         let key = Path::from(key);
         let probe = async move {
             match storage.get_store().await?.head(&key).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(0),
-                result => Ok(result?.size),
+                Err(object_store::Error::NotFound { .. }) => Ok(false),
+                result => Ok(result?.size > 0),
             }
         };
         let Backend::Directory { probe_permits, .. } = &*self.0 else {

@@ -201,20 +201,3 @@ fn a_truncated_listing_needs_a_continuation_token() {
     check_listing_page(truncated).unwrap_err();
     check_listing_page(&[truncated, &token.replace('1', "")].concat()).unwrap_err();
 }
-
-#[tokio::test]
-async fn a_prefix_is_literal_unless_only_its_encoded_form_has_objects() {
-    for (stored_prefix, expected_prefix) in [
-        ("other", "zürich/~a"),
-        ("zürich/~a", "zürich/~a"),
-        ("z%C3%BCrich/%7Ea", "z%C3%BCrich/%7Ea"),
-    ] {
-        let bucket = Arc::new(InMemory::new());
-        let get_key = |prefix, name| Path::parse(format!("{prefix}/{name}")).unwrap();
-        let old_key = get_key(stored_prefix, "old");
-        bucket.put(&old_key, "a".into()).await.unwrap();
-        let storage = ObjectStorage::from_bucket(bucket.clone(), "zürich//~a");
-        storage.write_object("new", &b"b"[..]).await.unwrap();
-        bucket.head(&get_key(expected_prefix, "new")).await.unwrap();
-    }
-}

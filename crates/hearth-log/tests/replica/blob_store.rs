@@ -207,7 +207,6 @@ async fn a_restore_trusts_no_copy_by_its_name() {
     let (mut fixture, blob) = Fixture::start_with_offloaded_source().await;
     fixture.cluster.stop().await;
     fixture.cluster.options.blob_store = Some(fixture.get_location("store-0"));
-    fixture.cluster.options.max_local_blob_bytes = u64::MAX;
     fixture.create_backup(MissingBlobs::Refuse).await.unwrap();
     let restore = async |index| {
         let result = fixture.restore_backup(index, MissingBlobs::Refuse).await;
@@ -335,19 +334,4 @@ async fn no_blob_leaves_the_disk_before_the_rules_leaf() {
     }
     fixture.wait_for_eviction(0, blob).await;
     fixture.cluster.stop().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_restore_moves_excess_blobs_to_an_empty_store() {
-    let mut fixture = Fixture::start().await;
-    let blob = fixture.publish_source("zlib").await;
-    fixture.cluster.stop().await;
-    fixture.create_backup(MissingBlobs::Refuse).await.unwrap();
-    fixture.cluster.options.blob_store = Some(fixture.get_location("store"));
-    fixture.cluster.options.max_local_blob_bytes = 0;
-    let result = fixture.restore_backup(3, MissingBlobs::Refuse).await;
-    assert_eq!(result.unwrap().blob_count, 1);
-    assert!(fixture.has_stub(3, blob) && !fixture.get_local_path(3, blob).exists());
-    let objects = BlobDirectory::open_read_only(fixture.get_root("store"));
-    objects.verify(blob.id).unwrap();
 }

@@ -84,12 +84,6 @@ pub trait ServerHooks: Send + Sync + 'static {
         Box::pin(async { Fill::Missing })
     }
 
-    /// Called for a `HEAD` of a blob that is not in the directory. Returns the stored size of a copy
-    /// that the node keeps elsewhere.
-    fn probe_remote_blob(&self, id: BlobId) -> BoxFuture<'_, Option<u64>> {
-        Box::pin(async { None })
-    }
-
     /// Called after a corrupt or unreadable copy was removed from the directory, or that failed.
     fn report_corruption(&self, id: BlobId) {}
 

@@ -134,12 +134,11 @@ pub(super) async fn probe_blob(
     State(server): State<Arc<BlobServer>>,
     BlobPath(id): BlobPath,
 ) -> Result<Response, HttpError> {
-    let size = match server.open_blob(id).await? {
-        Some(blob) => Some(blob.get_size()),
-        None => server.hooks.probe_remote_blob(id).await,
-    };
-    let size = size.ok_or_else(|| HttpError::not_found(""))?;
-    Ok(create_response(size, Body::empty()))
+    let blob = server
+        .open_blob(id)
+        .await?
+        .ok_or_else(|| HttpError::not_found(""))?;
+    Ok(create_response(blob.get_size(), Body::empty()))
 }
 
 pub(super) async fn get_batch(

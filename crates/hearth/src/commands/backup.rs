@@ -97,9 +97,7 @@ pub(super) fn create_backup(arguments: &Arguments, context: &Context) -> anyhow:
 
 pub(super) fn restore_backup(arguments: &Arguments, context: &Context) -> anyhow::Result<()> {
     let (config, genesis) = arguments.load_config()?;
-    let directory = std::path::absolute(&config.data_directory)?;
-    let existing_ancestor = directory.ancestors().find(|path| path.exists());
-    act_as_owner(existing_ancestor.unwrap_or(&directory))?;
+    act_as_owner(&config.data_directory)?;
     let report = context
         .block_on(hearth_log::restore_backup(
             &config,
