@@ -303,3 +303,4 @@ Three models tested that commit on real processes, on a machine whose load avera
 The histories and the upgrades under load showed no loss. Each loss came from a trigger that a tester derived from the code. Not covered: exhausted descriptors, peers, and the upgrade of dashboards and caches.
 
 A fourth model then found 12 regressions in the next fixes of the sandbox and the client. One fix was undone, and three of the regressions are open.
+Five more tested the other fixes for about ten minutes each, and found 37 bugs, 31 of them regressions. The [eight in the blob store](log-small-disks.md#sources) were undone, and the other scripts are listed as open.

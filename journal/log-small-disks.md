@@ -7,6 +7,17 @@ tasks of a replica that had recovered. So a join, a recovery, a restore and an a
 
 ## Sources
 
+**This part was undone, and its bugs are open.** Commit ebda6c19 has the code. An independent model-run check found eight regressions in it, two of them worse than the bugs that it fixed:
+
+| Script in tests/system/log | What went wrong |
+|---|---|
+| `publish_trusts_damaged_object` | HEAD answered 200 for a truncated object, so a release was acknowledged without its source |
+| `restore_ignores_encoded_prefix`, `rollback_hides_offloaded_sources` | With a literal prefix beside the encoded one of a58d3112, `restore` took an older backup, and a58d3112 found no offloaded source |
+| `restore_offloads_below_mount_point`, `restore_waits_for_stalled_store`, `restore_as_root_blocks_offloading` | `restore` wrote into an unmounted store, waited for a hung one, and left directories of root there |
+| `small_reads_starve_large_source`, `compressible_sources_are_read_slowly` | The limit on reads starved some of them |
+
+The eviction by a recovery or an upload caused none of these, and is the part to try again. These were the designs:
+
 | Design | Result |
 |---|---|
 | Start the background eviction before the recovery | Rejected by reading. It moves only blobs that are 10 s old, so the copy still fills the disk and fails, again and again |
@@ -16,7 +27,7 @@ tasks of a replica that had recovered. So a join, a recovery, a restore and an a
 | Serve reads from the store without a local copy | Not built. Ranges, deltas and the checksums of frames all read a local file |
 | **Reads of the last 10 s take at most half of the free space** | Built. With five readers, the disks of 96 MiB held 6 or 7 sources of 4 MiB, and a source of 24 MiB was published in 2 s |
 
-A replica with stubs evicts in the background before it has applied the `Rules` leaf, so the replay has space for the index.
+A replica with stubs evicted in the background before it has applied the `Rules` leaf, so the replay has space for the index.
 
 ## The Raft log
 
@@ -31,6 +42,5 @@ before the signatures was rejected, because a signer that restarts removes it. A
 ## Cost
 
 - A long recovery compresses each segment between two requests, instead of in the background.
-- When the disk is short, a recovery and an upload run at the store's rate, and reads can wait up to 10 s.
 - A proposal that was made before a replica changed its release must be made again.
 - The estimate can refuse an epoch that would just have fitted. On a file system without sparse files the base takes its uncompressed size.

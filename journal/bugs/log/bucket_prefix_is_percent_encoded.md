@@ -1,5 +1,7 @@
 # log/bucket_prefix_is_percent_encoded
 
+**Open.** The fix below was [undone](../../log-small-disks.md#sources) with the rest of its commit, and the script is an expected failure.
+
 Found by an independent model-run check of outside specifications. `restore` found no backup that another tool had copied to the prefix `zürich`.
 
 **Cause.** `Path::from` percent-encodes, and the S3 client encodes the result again for the URL.

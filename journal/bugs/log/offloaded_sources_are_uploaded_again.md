@@ -1,5 +1,7 @@
 # log/offloaded_sources_are_uploaded_again
 
+**Open.** The fix below was [undone](../../log-small-disks.md#sources) with the rest of its commit, and the script is an expected failure.
+
 Found by an independent model-run check of recoveries. A new version of a package sent its unchanged source of 16 MiB to every replica.
 
 **Cause.** `HEAD` looked only at the disk.

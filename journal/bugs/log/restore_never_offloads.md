@@ -1,5 +1,7 @@
 # log/restore_never_offloads
 
+**Open.** The fix below was [undone](../../log-small-disks.md#sources) with the rest of its commit, and the script is an expected failure.
+
 Found by an independent model-run check of recoveries. `restore` failed with ENOSPC on a disk of the size that the replica had before.
 
 **Cause.** It wrote every source to the disk.

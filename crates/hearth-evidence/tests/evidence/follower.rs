@@ -37,7 +37,7 @@ async fn a_mirror_leaves_a_replica_that_corrupts_a_cosignature() {
         let url = serve_replica(&log, get(get_checkpoint)).await;
         overrides.0.insert(replica.url.clone(), url);
     }
-    wait_for_head(&log, overrides).await;
+    wait_for_head(&log, overrides, Duration::from_secs(30)).await;
 }
 
 #[tokio::test]
@@ -65,7 +65,7 @@ async fn a_mirror_finds_the_only_current_replica_after_one_that_is_cut_off() {
         let url = serve_replica(&log, get(get_checkpoint)).await;
         overrides.0.insert(replica.url.clone(), url);
     }
-    wait_for_head(&log, overrides).await;
+    wait_for_head(&log, overrides, Duration::from_secs(90)).await;
 }
 
 /// Returns the URL of a replica that has every leaf of `log`.
@@ -84,7 +84,7 @@ async fn serve_replica(log: &TestLog, get_checkpoint: MethodRouter) -> String {
 }
 
 /// Follows the replicas at `overrides` until the mirror serves all of `log`.
-async fn wait_for_head(log: &TestLog, overrides: UrlOverrides) {
+async fn wait_for_head(log: &TestLog, overrides: UrlOverrides, timeout: Duration) {
     let http = build_client(&Default::default()).unwrap();
     let client = LogClient::new(http, &log.genesis, overrides);
     let directory = tempfile::tempdir().unwrap();
@@ -95,7 +95,5 @@ async fn wait_for_head(log: &TestLog, overrides: UrlOverrides) {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
-    tokio::time::timeout(Duration::from_secs(90), wait)
-        .await
-        .unwrap();
+    tokio::time::timeout(timeout, wait).await.unwrap();
 }
