@@ -64,6 +64,9 @@ mod tests {
     use crate::server::admission::SAMPLE_INTERVAL;
 
     const READER_COUNT: u8 = 16;
+    /// What a slow reader takes before it stops. The kernel acknowledges up to 8 KiB more at times of its own,
+    /// which is too little to move a round's rate across a threshold.
+    const READ_BYTES: usize = 96 << 10;
 
     /// Sends one request from 127.0.0.`host`, and returns its status and its unread connection.
     async fn send_request(
@@ -95,7 +98,7 @@ mod tests {
     async fn list_statuses(
         address_count: u8,
         reader_header: &str,
-        round_seconds: [u32; 3],
+        round_seconds: [u32; 2],
         has_quick_clients: bool,
     ) -> [u16; 2] {
         let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
@@ -114,7 +117,12 @@ mod tests {
         for (round, seconds) in (0..).zip(round_seconds) {
             for index in 0..READER_COUNT {
                 let host = 2 + index % address_count;
-                readers.push(send_request(server, host, "GET /large", reader_header).await);
+                let (_, stream) = send_request(server, host, "GET /large", reader_header).await;
+                let read_prefix = move || {
+                    (&stream).read_exact(&mut vec![0; READ_BYTES]).unwrap();
+                    stream
+                };
+                readers.push(tokio::task::spawn_blocking(read_prefix).await.unwrap());
             }
             if has_quick_clients {
                 let (_, stream) = send_request(server, 100 + round, "GET /small", "other").await;
@@ -138,17 +146,17 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn slow_readers_defer_nobody_while_new_clients_are_quick() {
-        let statuses = list_statuses(READER_COUNT, "other", [8, 9, 10], true).await;
+        let statuses = list_statuses(READER_COUNT, "other", [8, 12], true).await;
         assert_eq!(statuses, [200, 200]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn only_many_addresses_near_the_peak_rate_defer_and_only_a_deferrable_request() {
         for (address_count, header, round_seconds, expected) in [
-            (READER_COUNT, "other", [8, 9, 10], [425, 200]),
-            (READER_COUNT, "other", [1, 9, 10], [200, 200]),
-            (1, "other", [8, 9, 10], [200, 200]),
-            (READER_COUNT, PRIORITY_HEADER, [8, 9, 10], [200, 200]),
+            (READER_COUNT, "other", [8, 12], [425, 200]),
+            (READER_COUNT, "other", [1, 12], [200, 200]),
+            (1, "other", [8, 12], [200, 200]),
+            (READER_COUNT, PRIORITY_HEADER, [8, 12], [200, 200]),
         ] {
             let statuses = list_statuses(address_count, header, round_seconds, false).await;
             assert_eq!(
