@@ -10,10 +10,9 @@ use crate::control::Control;
 use crate::installed::InstalledBinaries;
 use crate::installed_patches::PatchSearch;
 use crate::own_version::find_archive_version;
-use crate::patch::PATCH_MARKER;
 use crate::version::{
-    append_revision, is_alias_of, is_lower, is_revision_of, split_revision, strip_recipe_suffixes,
-    strip_revisions,
+    append_revision, is_alias_of, is_lower, is_revision_of, split_patch_suffix, split_revision,
+    strip_recipe_suffixes, strip_revisions,
 };
 
 /// How many builds of a binary a client remembers, to offer one if the later ones are yanked.
@@ -93,7 +92,7 @@ impl Build {
     }
 
     pub(crate) fn is_patched(&self) -> bool {
-        self.get_recipe_version().contains(PATCH_MARKER)
+        !split_patch_suffix(self.get_recipe_version()).1.is_empty()
     }
 
     /// Returns the version of the archive's binary from which it derives.

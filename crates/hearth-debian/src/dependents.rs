@@ -9,9 +9,8 @@ use crate::build_history::{ChannelHistory, list_version_pairs};
 use crate::channel::Binary;
 use crate::control::Control;
 use crate::index::matches_version;
-use crate::patch::PATCH_MARKER;
 use crate::siblings::list_versioned_relations;
-use crate::version::{REPLACES_MARKER, parse_version, strip_recipe_suffixes};
+use crate::version::{REPLACES_MARKER, parse_version, split_patch_suffix, strip_recipe_suffixes};
 
 /// Returns each offered build that requires a version which is not offered, with the cause. That takes
 /// a fallback of the build or of its dependency: the builds of one release agree.
@@ -38,7 +37,7 @@ pub(crate) fn list_unsatisfied_builds<'a>(
                 .is_some_and(|(version, (_, bound))| version.parts.epoch == bound.epoch),
         };
         let archive_versions = recipe_version.into_iter().flat_map(|version| {
-            let rebuild_version = version.split(PATCH_MARKER).next().unwrap_or_default();
+            let (rebuild_version, _) = split_patch_suffix(version);
             [rebuild_version, strip_recipe_suffixes(version)]
         });
         let offered_versions = dependency

@@ -11,12 +11,10 @@ use hearth_io::fs::{ignore_not_found, write_durable};
 use hearth_verify::{Query, Status};
 use serde::{Deserialize, Serialize};
 
-use crate::index::{Index, Source};
+use crate::index::Index;
 use crate::link::{Layer, Origin, SourceLayers};
 use crate::patch::{PATCH_MARKER, Patch};
-use crate::recipe::{
-    PREVIOUS_PATCH_SUFFIX, STAGE1_SUFFIX, format_archive_version, get_source_name,
-};
+use crate::recipe::{PREVIOUS_PATCH_SUFFIX, STAGE1_SUFFIX, get_source_name};
 use crate::release::MAX_QUERY_PACKAGE_COUNT;
 
 /// The file in the importer's directory.
@@ -34,8 +32,8 @@ pub struct BuildResults {
     pub accepted_names: BTreeSet<String>,
     /// Those of `accepted_names` that need no local build.
     pub reproducible_names: BTreeSet<String>,
-    /// The versions of reproducible packages, from a release that may lack the last import.
-    pub reproducible_versions: BTreeMap<String, String>,
+    /// The versions of accepted packages, from a release that may lack the last import.
+    pub accepted_versions: BTreeMap<String, String>,
     /// Those of [`crate::ImportReport::linked_names`].
     pub local_outputs: Option<LocalOutputs>,
     pub patch_yanks: Option<Vec<Advisory>>,
@@ -86,8 +84,10 @@ impl BuildResults {
 pub struct Fallbacks {
     /// The packages that supply no root until they are accepted.
     pub failed_names: BTreeSet<String>,
-    /// For each source whose patch is not known to be accepted, the version suffix of the last one that was.
+    /// For each source whose patch is not known to reproduce, the version suffix of the last accepted one before it.
     pub previous_patches: BTreeMap<String, String>,
+    /// The sources among `previous_patches` whose current patch has been accepted.
+    pub(crate) accepted_sources: BTreeSet<String>,
     /// The sources without a recipe that can be published. A release keeps the channel's package.
     pub unavailable_sources: BTreeSet<String>,
     /// For each irreproducible package, the sources that did not reproduce with it, and do without it
@@ -129,9 +129,18 @@ impl Fallbacks {
         self.failed_names.iter().chain(names).collect()
     }
 
+    /// Returns the sources whose current patch is not known to be accepted.
+    pub fn list_pending_sources(&self) -> impl Iterator<Item = &String> {
+        let sources = self.previous_patches.keys();
+        sources.filter(|source| !self.accepted_sources.contains(*source))
+    }
+
     /// Whether an import with `results` may change this state.
     pub fn is_outdated(&self, results: &BuildResults) -> bool {
         !results.reproducible_names.is_empty()
+            || self
+                .list_pending_sources()
+                .any(|source| results.accepted_names.contains(source))
             || !results.accepted_names.is_disjoint(&self.failed_names)
             || !results.failed_names.is_subset(&self.failed_names)
             || results
@@ -152,6 +161,7 @@ impl Fallbacks {
         patch_suffixes: impl Iterator<Item = (&'a String, Option<&'a String>, &'a String)>,
     ) {
         let previous_patches = std::mem::take(&mut self.previous_patches);
+        let accepted_sources = std::mem::take(&mut self.accepted_sources);
         match results {
             Some(results) => {
                 self.failed_names.extend(results.failed_names.clone());
@@ -168,17 +178,23 @@ impl Fallbacks {
             None => *self = Self::default(),
         }
         for (source, imported, current) in patch_suffixes {
-            let is_imported_accepted = |results: &BuildResults| {
-                let version = results.reproducible_versions.get(source);
-                results.reproducible_names.contains(source)
+            let is_imported_accepted = results.is_some_and(|results| {
+                let version = results.accepted_versions.get(source);
+                accepted_sources.contains(source)
+                    || results.accepted_names.contains(source)
                     || version
                         .zip(imported)
                         .is_some_and(|(version, suffix)| version.ends_with(suffix))
-            };
+            });
             let replaced = imported.filter(|imported| *imported != current);
             let recorded = previous_patches.get(source);
+            // While an accepted patch does not reproduce, its dependents may need the recorded one.
+            let is_recorded_obsolete = is_imported_accepted
+                && recorded != Some(current)
+                && (replaced.is_some() || self.failed_names.contains(source));
             let suffix = match results {
-                Some(results) if is_imported_accepted(results) => replaced,
+                Some(results) if results.reproducible_names.contains(source) => replaced,
+                Some(_) if is_recorded_obsolete => replaced,
                 Some(_) => recorded.or(replaced),
                 None => replaced.or(recorded),
             };
@@ -186,6 +202,9 @@ impl Fallbacks {
                 self.restore_previous_patch(source);
             } else if let Some(suffix) = suffix {
                 self.previous_patches.insert(source.clone(), suffix.clone());
+                if is_imported_accepted && replaced.is_none() {
+                    self.accepted_sources.insert(source.clone());
+                }
             }
         }
     }
@@ -204,13 +223,13 @@ impl Fallbacks {
         }
     }
 
-    fn is_yanked(&self, index: &Index, source: &Source, patch_suffix: Option<&String>) -> bool {
+    /// The yank of a patch covers it in every version of `source`.
+    pub(crate) fn is_yanked(&self, source: &str, patch_suffix: Option<&String>) -> bool {
         patch_suffix.is_some_and(|suffix| {
-            let version = format_archive_version(index, source, &source.binaries) + suffix;
             let mut yanks = self.patch_yanks.iter();
             yanks.any(|yank| {
-                yank.package.as_str() == source.name
-                    && yank.covers_output(&yank.package, &version, None, &[])
+                yank.package.as_str() == source
+                    && yank.covers_output(&yank.package, suffix, None, &[])
             })
         })
     }
@@ -240,7 +259,7 @@ impl Fallbacks {
                 let name = origin.format_package_name(index).unwrap_or_default();
                 let cause = if self.failed_names.contains(&name) {
                     Some(Cause::Failed)
-                } else if self.is_yanked(index, source, suffix) {
+                } else if self.is_yanked(&source.name, suffix) {
                     Some(Cause::Yanked)
                 } else {
                     (self.local_outputs.contains_key(&name)

@@ -1,6 +1,6 @@
 //! The maintainer's settings for single sources, `overrides.toml`. No import changes that file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -11,8 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::archive::compute_sha256;
 use crate::buildinfo::BuildInfo;
-use crate::index::{Alternatives, parse_relations};
-use crate::recipe::compute_short_digest;
+use crate::index::{Alternatives, Index, parse_relations};
+use crate::recipe::{
+    compute_short_digest, find_value, get_source_name, list_references, quote_text,
+};
+use crate::test_suite::remove_test_suite;
 
 const FILE_NAME: &str = "overrides.toml";
 
@@ -107,6 +110,42 @@ impl SourceOverrides {
         };
         let text = format_fields(self);
         (text != format_fields(&Self::default())).then(|| compute_short_digest(&text))
+    }
+
+    /// Whether the generated file `text` has these settings, as far as it shows them. Its root has `base` too.
+    pub(crate) fn matches_recipe(&self, text: &str, index: &Index, base: &BTreeSet<usize>) -> bool {
+        let text = remove_test_suite(text);
+        let fields: [(&str, Option<toml::Value>); 4] = [
+            ("resources", self.resources.clone().map(Into::into)),
+            ("seal.cpu_count", self.cpu_count.map(Into::into)),
+            (
+                "profile",
+                (self.profile == Profile::Isolated).then(|| "isolated".into()),
+            ),
+            (
+                "arguments.build_options",
+                self.build_options
+                    .as_ref()
+                    .map(|words| quote_text(words.join(" "))),
+            ),
+        ];
+        let has_field = |(key, value): &(&str, Option<toml::Value>)| {
+            let value = value.as_ref().map(ToString::to_string);
+            find_value(text, key) == value.as_deref().map(|value| value.trim_matches('"'))
+        };
+        let is_in_root = |binary: &usize| {
+            let mut names = list_references(text).filter_map(|input| input.rsplit(':').next());
+            base.contains(binary)
+                || names.any(|name| get_source_name(name) == index.binaries[*binary].name)
+        };
+        let has_dependency = |relations: &Alternatives| {
+            let candidates = index.list_candidates(relations);
+            candidates.is_empty() || candidates.iter().any(is_in_root)
+        };
+        fields.iter().all(has_field)
+            && self.extra_relations.iter().all(has_dependency)
+            && self.buildinfo.is_some()
+                == find_value(text, "arguments.buildinfo_variables").is_some()
     }
 
     /// Returns the build options of the test suite's package, if the source needs one.

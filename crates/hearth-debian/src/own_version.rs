@@ -4,15 +4,14 @@
 //! writes no such recipe.
 
 use crate::control::Control;
-use crate::patch::PATCH_MARKER;
-use crate::version::{is_later_upstream, strip_epoch, strip_recipe_suffixes};
+use crate::version::{is_later_upstream, split_patch_suffix, strip_epoch, strip_recipe_suffixes};
 
 /// Returns the version of the archive's binary from which the build `control` of the recipe
 /// `recipe_version` derives, or `None` if its patch left that version unchanged.
 pub(crate) fn find_archive_version(control: &Control, recipe_version: &str) -> Option<String> {
-    let (rebuild_version, _) = recipe_version.rsplit_once(PATCH_MARKER)?;
+    let (rebuild_version, patch_suffix) = split_patch_suffix(recipe_version);
     let source_version = strip_recipe_suffixes(recipe_version);
-    if control.get_source_version() == source_version {
+    if patch_suffix.is_empty() || control.get_source_version() == source_version {
         None
     } else if control.get_value("Architecture") == "all" {
         replace_source_version(control, source_version)

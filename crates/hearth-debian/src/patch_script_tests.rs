@@ -408,21 +408,51 @@ fn versionless_patch_applies_whatever_the_changelog_has() {
 
 #[test]
 fn binary_must_have_the_archives_version() {
-    for (version, is_valid) in [
-        ("1:1-1", true),
-        ("1:1-1+b2", true),
-        ("1:1-1+local1", false),
-        ("2:1-1", false),
+    for (version, expected_version, is_valid) in [
+        ("1:1-1", "1:1-1", true),
+        ("1:1-1+b2", "1:1-1", true),
+        ("1:1-1+local1", "1:1-1", false),
+        ("2:1-1", "1:1-1", false),
+        ("0:1-1", "0:1-1", true),
+        ("1:1-1", "0:1-1", false),
     ] {
         let workspace = Workspace::new("1.0\n", "original\n");
         let control = format!("Package: tool\nVersion: {version}\nArchitecture: amd64\n");
         workspace.write_file("tree/DEBIAN/control", &control);
-        let script = "chmod -R 755 tree; dpkg-deb --build tree tool_1_amd64.deb; cd demo
-            printf 'unbuilt 1-1\\ntool 1:1-1\\n' | check_binary_versions";
+        let script = &format!(
+            "chmod -R 755 tree; dpkg-deb --build tree tool_1_amd64.deb; cd demo
+            printf 'unbuilt 1-1\\ntool {expected_version}\\n' | check_binary_versions"
+        );
         if is_valid {
             workspace.expect_success(script);
         } else {
             workspace.expect_error(script, "the patch gives tool the version");
+        }
+    }
+}
+
+#[test]
+fn last_git_header_needs_no_newline() {
+    for (headers, check) in [
+        (
+            "a/file b/file\nold mode 100644\nnew mode 100755",
+            "test -x file",
+        ),
+        (
+            "a/file b/moved\nrename from file\nrename to moved",
+            "test -f moved",
+        ),
+        (
+            "a/empty b/empty\nnew file mode 100644\nindex 0000000..e69de29",
+            "test -f empty",
+        ),
+    ] {
+        for ending in ["", "\n"] {
+            let workspace = Workspace::new("1.0\n", "original\n");
+            workspace.write_file("fix.patch", &format!("diff --git {headers}{ending}"));
+            workspace.expect_success(&format!(
+                "cd demo; apply_versionless_patch ../fix.patch; {check}"
+            ));
         }
     }
 }

@@ -30,7 +30,7 @@ pub(crate) const FROZEN_SUFFIX: &str = "_frozen";
 pub(crate) const PACKAGE_HEADER: &str = "[[package]]\n";
 const PATCH_PATH_KEY: &str = "sources.versionless_patch.path";
 /// The source with the versions that a patched build must give its binaries.
-pub(crate) const VERSIONS_KEY: &str = "sources.versions";
+const VERSIONS_KEY: &str = "sources.versions";
 /// The number of omitted inputs that a description names.
 const MAX_OMITTED_NAME_COUNT: usize = 8;
 pub(crate) const INPUT_GROUP_INFIX: &str = "_inputs";
@@ -92,7 +92,7 @@ pub(crate) fn compute_short_digest(text: &str) -> String {
     format!("{:.12}", compute_sha256(text.as_bytes()))
 }
 
-fn compute_data_file_name(text: &str) -> String {
+pub(crate) fn compute_data_file_name(text: &str) -> String {
     format!("{DATA_FILE_PREFIX}{}", compute_short_digest(text))
 }
 
@@ -107,7 +107,8 @@ fn format_patch_copy_path(suffix: &str) -> String {
 
 /// Formats the sources that apply the patch of `source`. A comment refers to a copy of the patch,
 /// which outlasts a change of the maintainer's file.
-pub(crate) fn format_patch_sources(source: &str, suffix: &str) -> String {
+pub(crate) fn format_patch_sources(source: &str, suffix: &str, binary_versions: &str) -> String {
+    let versions_path = format!("../sources/{}", compute_data_file_name(binary_versions));
     let functions_path = format!("../sources/{}", compute_data_file_name(&PATCH_SCRIPT));
     format!("# copy.path = \"{}\"\n", format_patch_copy_path(suffix))
         + &format_local_path(
@@ -115,6 +116,7 @@ pub(crate) fn format_patch_sources(source: &str, suffix: &str) -> String {
             &format!("../../patches/{source}.patch"),
         )
         + &format_local_path("sources.functions", &functions_path)
+        + &format_local_path(VERSIONS_KEY, &versions_path)
 }
 
 /// Returns what a description says about `omitted_names`.
@@ -139,16 +141,19 @@ fn format_available_packages(index: &Index) -> String {
 
 /// Returns a line `NAME VERSION` for each binary that has the version of `source`, with any epoch.
 /// Another version may depend on the root.
-fn format_binary_versions(index: &Index, source: &Source) -> String {
+pub(crate) fn format_binary_versions(index: &Index, source: &Source) -> String {
     let source_version = source.version.to_string();
-    let format_line = |binary: &usize| {
-        let Binary { name, version, .. } = &index.binaries[*binary];
-        let version = version.to_string();
-        let version = strip_recipe_suffixes(&version);
-        (strip_epoch(version) == strip_epoch(&source_version))
-            .then(|| format!("{name} {version}\n"))
-    };
+    let format_line =
+        |binary: &usize| format_binary_version(&index.binaries[*binary], &source_version);
     source.binaries.iter().filter_map(format_line).collect()
+}
+
+/// Returns the line of [`format_binary_versions`] for `binary`, if it has one.
+pub(crate) fn format_binary_version(binary: &Binary, source_version: &str) -> Option<String> {
+    let version = binary.version.to_string();
+    let version = strip_recipe_suffixes(&version);
+    (strip_epoch(version) == strip_epoch(source_version))
+        .then(|| format!("{} {version}\n", binary.name))
 }
 
 /// Gives each download in the file `text` of `source` a URL that `index` has for it, if there is one.
@@ -388,9 +393,8 @@ impl<'a> Formatter<'a> {
             text += &format!("sources.file{position} = {}\n", format_download(file));
         }
         if let Some(suffix) = patch_suffix {
-            text += &format_patch_sources(&source.name, suffix);
-            let name = compute_data_file_name(&format_binary_versions(self.resolver.index, source));
-            text += &format_local_path(VERSIONS_KEY, &format!("../sources/{name}"));
+            let binary_versions = format_binary_versions(self.resolver.index, source);
+            text += &format_patch_sources(&source.name, suffix, &binary_versions);
             if name_suffix == PREVIOUS_PATCH_SUFFIX {
                 text = use_patch_copy(&text);
             }

@@ -4,6 +4,8 @@
 //! changed. So the client appends a *revision*, `+~rSEQUENCE`, which names the release that changed it,
 //! to the *base version*, which is that of the archive's binary.
 
+use hearth_core::YankScope;
+
 use crate::patch::PATCH_MARKER;
 use crate::version_order::Version;
 
@@ -80,7 +82,10 @@ pub(crate) fn strip_recipe_suffixes(version: &str) -> &str {
 
 /// Splits a recipe's version before the suffix of its patch, which is empty if it has none.
 pub(crate) fn split_patch_suffix(version: &str) -> (&str, &str) {
-    version.split_at(version.rfind(PATCH_MARKER).unwrap_or(version.len()))
+    // An upstream version may have the marker too, as `1.4.5+patch1` does.
+    let has_digest = matches!(YankScope::parse(version), YankScope::Patch(_));
+    let index = version.rfind(PATCH_MARKER).filter(|_| has_digest);
+    version.split_at(index.unwrap_or(version.len()))
 }
 
 pub(crate) fn strip_revisions(version: &str) -> &str {
@@ -146,6 +151,16 @@ mod tests {
         assert!(is_lower("2-1", &revised));
         for update in ["2-1+b1", "2-1+deb13u1", "2-1.1", "2-2~deb13u1", "2.1-0"] {
             assert!(is_lower(&revised, update), "{update}");
+        }
+    }
+
+    #[test]
+    fn only_a_digest_is_the_suffix_of_a_patch() {
+        for version in ["1-1", "1.4.5+patch1-1", "1+patch.2", "1+patched-1+b1"] {
+            for suffix in ["", "+patch.0123abcd"] {
+                let recipe_version = [version, suffix].concat();
+                assert_eq!(split_patch_suffix(&recipe_version), (version, suffix));
+            }
         }
     }
 

@@ -42,9 +42,11 @@ pub(super) fn read_exported_sequence(options: &ExportOptions<'_>) -> std::io::Re
 }
 
 /// apt ignores an `InRelease` that is dated before its copy, and refuses one from the future. The
-/// cosigners' time tells a clock that is behind now from one that was ahead at `old_date`.
+/// cosigners' time bounds a clock that is ahead, and tells one that is behind now from one that was
+/// ahead at `old_date`.
 fn select_date(old_date: SystemTime, now: SystemTime, cosigned_time: SystemTime) -> SystemTime {
-    old_date.clamp(now, now.max(cosigned_time) + MAX_FUTURE_TIME)
+    let max_date = now.max(cosigned_time) + MAX_FUTURE_TIME;
+    old_date.clamp(now.min(cosigned_time), max_date)
 }
 
 /// Writes `dists/CHANNEL`. apt fetches the index by its hash, so a reader never mixes two exports.
@@ -70,11 +72,9 @@ pub(super) fn write_suite(
     let old_date = old_text
         .lines()
         .find_map(|line| httpdate::parse_http_date(line.strip_prefix("Date: ")?).ok());
-    let date = select_date(
-        old_date.unwrap_or(UNIX_EPOCH),
-        SystemTime::now(),
-        convert_time(head.cosigned_at.0.unwrap_or(0)),
-    );
+    let now = SystemTime::now();
+    let cosigned_time = head.cosigned_at.0.map_or(now, convert_time);
+    let date = select_date(old_date.unwrap_or(UNIX_EPOCH), now, cosigned_time);
     let expiry = convert_time(release.expires_at);
     let release_text = format!(
         "Origin: Hearth\nSuite: {0}\nCodename: {0}\nDate: {1}\nValid-Until: {2}\nAcquire-By-Hash: yes\n\
@@ -149,7 +149,9 @@ mod tests {
     fn date_decreases_only_from_the_future() {
         let convert_time = |seconds| UNIX_EPOCH + Duration::from_secs(seconds);
         for (times, expected) in [
-            ([900, 1000, 990], 1000),
+            ([900, 1000, 990], 990),
+            ([900, 9000, 990], 990),
+            ([0, 1000, 9000], 1000),
             ([1003, 1000, 0], 1003),
             ([9000, 1000, 990], 1005),
             ([900, 100, 990], 900),

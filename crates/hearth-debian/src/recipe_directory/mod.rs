@@ -40,6 +40,8 @@ pub(crate) const REQUESTED_PATCH_KEY: &str = "# requested_patch";
 const RELEASED_VERSION_KEY: &str = "# released_version";
 /// `SOURCE=DIGEST` for each recipe that was written with overrides.
 const APPLIED_OVERRIDES_KEY: &str = "# applied_overrides";
+/// The lines of `format_binary_versions`, separated by commas, for a patch that a retained source gets.
+const BINARY_VERSIONS_KEY: &str = "# binary_versions";
 const POLICY_KEY: &str = "# rebuild";
 const PRIORITY_KEY: &str = "# suite_priority";
 const REBUILD_KEY: &str = "# rebuild_key";
@@ -297,7 +299,7 @@ impl RecipeDirectory {
         references.extend(collect_references(&templates));
         let binaries = self.format_binaries(formatter, &references, new_inputs)?;
         let data_directory = self.path.join("sources");
-        for (name, bytes) in &formatter.data_files {
+        for (name, bytes) in formatter.data_files.iter().chain(&sources.data_files) {
             let path = data_directory.join(name);
             if references.contains(name.as_str())
                 && fs_err::read(&path).ok().as_deref() != Some(bytes)
@@ -463,10 +465,9 @@ impl RecipeDirectory {
         let is_following = formatter.plan.build_results.is_some();
         // With the suites of the previous import, a lower version is one that the archive has returned to.
         let has_suite = |name: &str| index.suite_names.iter().any(|other| other == name);
-        let has_previous_suites = self
-            .suites_text
-            .as_ref()
-            .map(|text| text.lines().all(has_suite));
+        let suites_text = self.suites_text.as_ref();
+        let is_checked =
+            !is_following || !suites_text.is_some_and(|text| text.lines().all(has_suite));
         let format_binary = |name: &&str| {
             let file_name = format!("binaries/{}.toml", name.strip_suffix(PINNED_SUFFIX)?);
             let Some(binary) = binaries.get(name) else {
@@ -481,8 +482,6 @@ impl RecipeDirectory {
                 let max_version = versions
                     .map(|version| &index.binaries[version].version)
                     .max();
-                // An earlier importer has recorded no suites, but has accepted an existing pin.
-                let is_checked = !is_following || !has_previous_suites.unwrap_or(!file.is_changed);
                 let names = self.list_default_pins(&index.binaries[*binary].name);
                 for name in names.filter(|_| is_checked) {
                     self.check_version(name, max_version)?;

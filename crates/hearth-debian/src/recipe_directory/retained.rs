@@ -7,13 +7,19 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::Context;
 
-use super::{CurrentFile, RecipeDirectory, TEMPLATE_FILE, get_package_name, get_private_file_name};
+use super::{
+    BINARY_VERSIONS_KEY, CurrentFile, RecipeDirectory, TEMPLATE_FILE, get_package_name,
+    get_private_file_name,
+};
+use crate::index::Index;
 use crate::recipe::{
     FROZEN_SUFFIX, INPUT_GROUP_INFIX, PACKAGE_HEADER, PINNED_SUFFIX, PREVIOUS_PATCH_SUFFIX,
-    STAGE1_BOOTSTRAP_NAME, TEMPLATE_NAME, VERSIONS_KEY, compute_short_digest, find_patch_suffix,
-    find_value, format_patch_sources, get_source_name, quote_text, split_reference, use_patch_copy,
+    STAGE1_BOOTSTRAP_NAME, TEMPLATE_NAME, compute_short_digest, find_patch_suffix, find_value,
+    format_binary_version, format_patch_sources, get_source_name, quote_text, split_reference,
+    use_patch_copy,
 };
 use crate::test_suite::remove_test_suite;
+use crate::version::strip_recipe_suffixes;
 
 /// Returns the text of each package in the generated file `text`.
 fn split_packages(text: &str) -> impl Iterator<Item = String> {
@@ -21,14 +27,38 @@ fn split_packages(text: &str) -> impl Iterator<Item = String> {
     tables.map(|table| [PACKAGE_HEADER, table.trim_end(), "\n"].concat())
 }
 
+/// Returns the text of `format_binary_versions` for the recipe `text` of `source`. An earlier importer
+/// has recorded none, so it then covers the outputs that `index` still has at the recipe's version.
+pub(super) fn recover_binary_versions(text: &str, source: &str, index: &Index) -> String {
+    if let Some(versions) = find_value(text, BINARY_VERSIONS_KEY) {
+        return versions.replace(',', "\n");
+    }
+    let source_version = strip_recipe_suffixes(find_value(text, "version").unwrap_or_default());
+    let format_line = |name: &str| {
+        let versions = index.list_versions(index.find_binary(name)?);
+        versions
+            .map(|binary| &index.binaries[binary])
+            .filter(|binary| binary.source_name == source)
+            .find_map(|binary| format_binary_version(binary, source_version))
+    };
+    let names = find_value(text, "arguments.binaries").unwrap_or_default();
+    names.split(' ').filter_map(format_line).collect()
+}
+
 /// Gives the builds in the file `text` of `source` the patch with the version suffix `new_suffix`.
-pub(super) fn replace_patch(text: &str, source: &str, new_suffix: Option<&str>) -> String {
+pub(super) fn replace_patch(
+    text: &str,
+    source: &str,
+    new_suffix: Option<&str>,
+    binary_versions: &str,
+) -> String {
     let old_suffix = find_patch_suffix(text);
     if old_suffix == new_suffix {
         return text.to_owned();
     }
-    let old_lines = old_suffix.map(|suffix| format_patch_sources(source, suffix));
-    let new_lines = new_suffix.map(|suffix| format_patch_sources(source, suffix));
+    let format_sources = |suffix| format_patch_sources(source, suffix, binary_versions);
+    let old_lines = old_suffix.map(format_sources);
+    let new_lines = new_suffix.map(format_sources);
     let mut new_text = String::new();
     for line in text.split_inclusive('\n') {
         let get_key = |line: &str| line.split(' ').take(2).collect::<String>();
@@ -36,8 +66,6 @@ pub(super) fn replace_patch(text: &str, source: &str, new_suffix: Option<&str>) 
             let version = version.trim_end_matches(old_suffix.unwrap_or_default());
             let version = [version, new_suffix.unwrap_or_default()].concat();
             new_text += &format!("version = {}\n", quote_text(version));
-        } else if new_suffix.is_none() && line.starts_with(VERSIONS_KEY) {
-            continue;
         } else if !old_lines
             .iter()
             .flat_map(|lines| lines.lines())

@@ -6,25 +6,28 @@ use anyhow::{Context, anyhow};
 use hearth_io::WithHint;
 use rayon::prelude::*;
 
-use super::retained::{Freezer, replace_patch};
+use super::retained::{Freezer, recover_binary_versions, replace_patch};
 use super::{
-    APPLIED_OVERRIDES_KEY, CurrentFile, OVERRIDES_KEY, PRIORITY_KEY, REBUILD_KEY,
-    RELEASED_VERSION_KEY, REQUESTED_PATCH_KEY, RecipeDirectory, SUITE_KEY, format_comment,
-    get_package_name, get_private_file_name, get_source_file_name,
+    APPLIED_OVERRIDES_KEY, BINARY_VERSIONS_KEY, CurrentFile, OVERRIDES_KEY, PRIORITY_KEY,
+    REBUILD_KEY, RELEASED_VERSION_KEY, REQUESTED_PATCH_KEY, RecipeDirectory, SUITE_KEY,
+    format_comment, get_package_name, get_private_file_name, get_source_file_name,
 };
 use crate::index::Source;
 use crate::link::{Origin, SourceLayers};
 use crate::plan::Plan;
 use crate::rebuild::{compute_rebuild_key, is_same_key};
 use crate::recipe::{
-    Formatter, PINNED_SUFFIX, PREVIOUS_PATCH_SUFFIX, compute_recipe_digest, find_patch_suffix,
-    find_value, get_source_name, list_references, parse_archive_version,
+    Formatter, PINNED_SUFFIX, PREVIOUS_PATCH_SUFFIX, STAGE1_SUFFIX, compute_data_file_name,
+    compute_recipe_digest, find_patch_suffix, find_value, format_binary_versions, get_source_name,
+    list_references, parse_archive_version,
 };
 use crate::test_suite::{format_test_suite, remove_test_suite};
 use crate::version::{split_patch_suffix, strip_recipe_suffixes};
 
 const UNAVAILABLE_TEXT: &str =
     "# Neither the archive nor the channel has the files of this source's last import.\n";
+/// Stands for the digest of the overrides of a recipe that an earlier importer has written.
+const UNKNOWN_DIGEST: &str = "unknown";
 
 /// The files of an import that depend on its sources.
 #[derive(Default)]
@@ -34,6 +37,8 @@ pub(crate) struct SourceFiles {
     pub(super) retained: Vec<CurrentFile>,
     /// The new definitions that either list may refer to: frozen ones, and builds with a previous patch.
     pub(super) inputs: Vec<CurrentFile>,
+    /// The files in `sources` that `retained` may name besides `Formatter::data_files`.
+    pub(super) data_files: BTreeMap<String, Vec<u8>>,
     /// The sources among `retained` whose file has no recipe.
     pub(super) unavailable_sources: BTreeSet<String>,
     /// The digest of the overrides with which each recipe was written.
@@ -46,7 +51,7 @@ impl RecipeDirectory {
     /// Returns the files of the planned sources, and of those that cannot be updated. It writes nothing.
     pub(crate) fn format_sources(&self, formatter: &Formatter<'_>) -> anyhow::Result<SourceFiles> {
         let plan = formatter.plan;
-        let lost_names = self.list_lost_names(formatter)?;
+        let mut lost_names = self.list_lost_names(formatter)?;
         let mut files = SourceFiles::default();
         let mut retained_files = self.read_retained_sources(formatter)?;
         for (source, file) in &retained_files {
@@ -54,7 +59,7 @@ impl RecipeDirectory {
                 self.add_unavailable_source(&mut files, source, file, plan)?;
             }
         }
-        self.compare_overrides(&mut files, retained_files.keys().copied(), plan);
+        self.compare_overrides(&mut files, &retained_files, formatter);
         // A failure would keep the archive's updates of all other sources from the channel.
         if plan.build_results.is_none() && !files.unapplied_changes.is_empty() {
             return Err(anyhow!(files.unapplied_changes.join("\n"))).with_hint(
@@ -68,6 +73,9 @@ impl RecipeDirectory {
         for name in plan.list_new_failures() {
             usable_sources.remove(get_source_name(name));
         }
+        for source in retained_files.keys() {
+            lost_names.extend(self.list_yanked_builds(source, plan));
+        }
         files.planned = self.format_planned_sources(formatter, &lost_names, &usable_sources)?;
         let index = formatter.resolver.index;
         let mut unchanged_sources = HashSet::from_iter(retained_files.keys().copied());
@@ -80,10 +88,14 @@ impl RecipeDirectory {
         let mut freezer = Freezer::new(self, unchanged_sources);
         for (source, file) in retained_files {
             let suffix = plan.patches.get(source).map(|patch| &*patch.version_suffix);
+            let versions = recover_binary_versions(&file.text, source, index);
             let text = freezer
-                .freeze_changed_inputs(&replace_patch(&file.text, source, suffix))
+                .freeze_changed_inputs(&replace_patch(&file.text, source, suffix, &versions))
                 .with_context(|| format!("cannot update {source}, nor keep its inputs"))
                 .with_hint(format!("delete debian/{} to drop the source", file.name))?;
+            files
+                .data_files
+                .insert(compute_data_file_name(&versions), versions.into_bytes());
             files.retained.push(CurrentFile {
                 is_changed: text != file.text,
                 name: file.name,
@@ -97,6 +109,27 @@ impl RecipeDirectory {
             self.update_test_suite(file, plan)
         })?;
         Ok(files)
+    }
+
+    /// Returns the packages of the retained `source` whose patch is yanked.
+    fn list_yanked_builds(&self, source: &str, plan: &Plan) -> Vec<String> {
+        let suffix = plan.patches.get(source).map(|patch| &patch.version_suffix);
+        let previous_name = format!("{source}{PREVIOUS_PATCH_SUFFIX}");
+        let previous_file = self
+            .existing_files
+            .get(&get_private_file_name(&previous_name));
+        let builds = [
+            (source.to_owned(), suffix),
+            (format!("{source}{STAGE1_SUFFIX}"), suffix),
+            (
+                previous_name,
+                previous_file.and_then(|file| file.patch_suffix.as_ref()),
+            ),
+        ];
+        builds
+            .into_iter()
+            .filter_map(|(name, suffix)| plan.fallbacks.is_yanked(source, suffix).then_some(name))
+            .collect()
     }
 
     /// Replaces `file` with one that has no recipe. That records the version of the channel's package,
@@ -136,25 +169,39 @@ impl RecipeDirectory {
         Ok(())
     }
 
-    /// Sets `files.applied_overrides`, and lists each of `retained_sources` whose overrides have changed.
-    fn compare_overrides<'a>(
+    /// Sets `files.applied_overrides`, and lists each of `retained_files` whose overrides have changed.
+    fn compare_overrides(
         &self,
         files: &mut SourceFiles,
-        retained_sources: impl Iterator<Item = &'a str>,
-        plan: &Plan,
+        retained_files: &BTreeMap<&str, CurrentFile>,
+        formatter: &Formatter<'_>,
     ) {
+        let plan = formatter.plan;
         files.applied_overrides = plan.overrides.compute_recipe_digests();
         let is_unchanged = plan.overrides.compute_digest().as_deref()
             == find_value(&self.main_text, OVERRIDES_KEY);
-        let old_text = match find_value(&self.main_text, APPLIED_OVERRIDES_KEY) {
+        let old_digests = match find_value(&self.main_text, APPLIED_OVERRIDES_KEY) {
             // An earlier importer has recorded only the digest of the whole file.
             None if is_unchanged => return,
-            text => text.unwrap_or_default(),
+            None => BTreeMap::from_iter(
+                retained_files
+                    .keys()
+                    .map(|source| (*source, UNKNOWN_DIGEST)),
+            ),
+            Some(text) => text
+                .split(' ')
+                .filter_map(|word| word.split_once('='))
+                .collect(),
         };
-        let old_digests =
-            BTreeMap::from_iter(old_text.split(' ').filter_map(|word| word.split_once('=')));
-        for source in retained_sources {
+        for (&source, file) in retained_files {
             let old_digest = old_digests.get(source).map(ToString::to_string);
+            let overrides = plan.overrides.get_source(source);
+            if old_digest.as_deref() == Some(UNKNOWN_DIGEST)
+                && (find_value(&file.text, "name").is_none()
+                    || overrides.matches_recipe(&file.text, formatter.resolver.index, &plan.base))
+            {
+                continue;
+            }
             if files.applied_overrides.remove(source) != old_digest {
                 files.unapplied_changes.push(format!(
                     "cannot apply the change of [{source}] in overrides.toml: {}",
@@ -186,7 +233,8 @@ impl RecipeDirectory {
         Ok(())
     }
 
-    /// Returns a file for each of `Plan::layers`. One that is kept may have inputs from `retained_sources`.
+    /// Returns a file for each of `Plan::layers`. One that is kept may have inputs from `retained_sources`,
+    /// but none of `lost_names`.
     fn format_planned_sources(
         &self,
         formatter: &Formatter<'_>,
@@ -207,7 +255,8 @@ impl RecipeDirectory {
                 return anyhow::Ok(None);
             }
             let file = self.keep_file(name)?;
-            let has_lost_input = list_references(&file.text).any(|name| lost_names.contains(name));
+            let has_lost_input = list_references(&file.text)
+                .any(|reference| lost_names.contains(get_package_name(reference)));
             Ok((!has_lost_input).then_some(file))
         };
         let format_new_file = |source: usize, key: Option<String>| {
@@ -217,7 +266,9 @@ impl RecipeDirectory {
                 priority,
                 ..
             } = &index.sources[source];
+            let versions = format_binary_versions(index, &index.sources[source]);
             let comments = format_comment(SUITE_KEY, requested_suite.as_ref())
+                + &format_comment(BINARY_VERSIONS_KEY, Some(versions.replace('\n', ",")))
                 + &format_comment(PRIORITY_KEY, priority.format_number())
                 + &format_comment(REBUILD_KEY, key);
             self.format_file(get_source_file_name(name), &comments, |epoch| {

@@ -125,7 +125,8 @@ remove_hunks() {
 
 # Applies the file $1 without its hunks for debian/changelog. A version of its own could hide the archive's next update.
 apply_versionless_patch() {
-  remove_hunks debian/changelog <"$1" >"$HOME"/versionless.patch
+  # `patch` would ignore a last header without a newline, such as git's `new mode`, and succeed.
+  perl -pe 's/^[a-z].*\K\z/\n/' <"$1" | remove_hunks debian/changelog >"$HOME"/versionless.patch
   apply_patch "$HOME"/versionless.patch
   [ "$(sed 1q debian/changelog)" = "$(sed 1q "$HOME"/a/debian/changelog)" ] ||
     report_error "the patch changes the version in debian/changelog indirectly; remove that change"
@@ -208,7 +209,7 @@ check_binary_versions() {
     for file in ../"$name"_*.deb; do
       [ -f "$file" ] || continue
       built_version=$(dpkg-deb --field "$file" Version)
-      [ "$(echo "$built_version" | sed 's/+b[0-9][0-9]*$//')" = "$expected_version" ] ||
+      dpkg --compare-versions "$(echo "$built_version" | sed 's/+b[0-9][0-9]*$//')" eq "$expected_version" ||
         report_error "the patch gives $name the version $built_version instead of $expected_version, which could hide the archive's next update; remove that change"
     done
   done

@@ -6,8 +6,8 @@ use rand::{RngExt, SeedableRng};
 
 use super::rebuild_policies::{create_fixture, upload_source};
 use super::*;
-use crate::RebuildPolicy;
 use crate::patch::Patch;
+use crate::{Fallbacks, RebuildPolicy};
 
 #[test]
 fn dependents_use_the_archive_until_the_failed_source_is_accepted() {
@@ -146,7 +146,7 @@ fn one_percent_of_failures_block_no_other_source() {
 }
 
 /// Returns a fixture in which `library` has the accepted patch `first`, and the pending one `second`.
-fn create_patched_fixture() -> Fixture {
+pub(super) fn create_patched_fixture() -> Fixture {
     let fixture = create_fixture(RebuildPolicy::Changed);
     for word in ["first", "second"] {
         change_patch(&fixture, word);
@@ -156,10 +156,59 @@ fn create_patched_fixture() -> Fixture {
 }
 
 /// Returns the version of `library` with the new patch.
-fn change_patch(fixture: &Fixture, word: &str) -> String {
+pub(super) fn change_patch(fixture: &Fixture, word: &str) -> String {
     let text = format!("--- a/marker\n+++ b/marker\n@@ -0,0 +1 @@\n+{word}\n");
     fixture.write_file("patches/library.patch", &text);
     ["1", &Patch::parse(text.as_bytes()).unwrap().version_suffix].concat()
+}
+
+pub(super) fn create_yank(version: String) -> Advisory {
+    Advisory {
+        channel: "staging".parse().unwrap(),
+        package: "library".parse().unwrap(),
+        version,
+        is_yanked: true,
+        issued_at_ms: 0,
+        message: String::new(),
+    }
+}
+
+/// Returns a fixture whose patch `second` is accepted, and gives `library` and `app` irreproducible outputs.
+fn create_irreproducible_fixture(library_output: &str) -> Fixture {
+    let fixture = create_patched_fixture();
+    let mut results = BuildResults {
+        accepted_names: ["library".to_owned()].into(),
+        ..BuildResults::default()
+    };
+    let read_fallbacks = || Fallbacks::read(fixture.directory.path()).unwrap();
+    assert!(read_fallbacks().is_outdated(&results));
+    let outputs = [("library", library_output), ("app", "app")];
+    let outputs = outputs.map(|(name, output)| (name.to_owned(), [output.to_owned()].into()));
+    results.local_outputs = Some(outputs.into());
+    fixture.follow_results(results.clone());
+    assert!(!read_fallbacks().is_outdated(&results));
+    fixture
+}
+
+#[test]
+fn irreproducible_patch_is_the_fallback_of_the_next_one() {
+    let fixture = create_irreproducible_fixture("library-doc");
+    let version = change_patch(&fixture, "second");
+    for word in ["third", "fourth"] {
+        change_patch(&fixture, word);
+        fixture.follow_archive(&[], &[]);
+        fixture.follow_archive(&["library"], &[]);
+        let package = fixture.find_package("library_previous").unwrap();
+        assert_eq!(package["version"], version.clone().into());
+    }
+}
+
+#[test]
+fn accepted_patch_falls_back_to_the_previous_one_only_for_irreproducibility() {
+    let fixture = create_irreproducible_fixture("library");
+    assert_eq!(fixture.list_layers("app"), ["library_previous:library"]);
+    fixture.follow_archive(&["library"], &[]);
+    assert_eq!(fixture.list_pinned_versions("app"), "library=1");
 }
 
 #[test]
@@ -169,7 +218,7 @@ fn previous_patch_is_the_one_that_the_release_has_accepted() {
         let version = change_patch(&fixture, accepted_word);
         change_patch(&fixture, "third");
         fixture.follow_results(BuildResults {
-            reproducible_versions: [("library".to_owned(), version.clone())].into(),
+            accepted_versions: [("library".to_owned(), version.clone())].into(),
             ..BuildResults::default()
         });
         fixture.follow_archive(&["library"], &[]);
@@ -195,14 +244,7 @@ fn restored_patch_takes_the_result_of_its_private_build() {
 #[test]
 fn yanked_patch_supplies_no_root() {
     let fixture = create_patched_fixture();
-    let yanks = ["first", "second"].map(|word| Advisory {
-        channel: "staging".parse().unwrap(),
-        package: "library".parse().unwrap(),
-        version: change_patch(&fixture, word),
-        is_yanked: true,
-        issued_at_ms: 0,
-        message: String::new(),
-    });
+    let yanks = ["first", "second"].map(|word| create_yank(change_patch(&fixture, word)));
     for (range, expected) in [
         (1..2, "library_previous:library"),
         (0..2, "_archive"),

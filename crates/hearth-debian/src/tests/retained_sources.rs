@@ -1,5 +1,6 @@
 //! Sources that the archive has removed, or has only partly built.
 
+use super::fallbacks::{change_patch, create_patched_fixture, create_yank};
 use super::rebuild_policies::{create_fixture, list_versions, update_stanzas, upload_source};
 use super::*;
 use crate::{Fallbacks, RebuildPolicy};
@@ -28,7 +29,7 @@ fn removed_source_follows_its_patch() {
     let unpatched_package = fixture.read_package("app");
     fixture.write_patch("app");
     fixture.import_all();
-    let mut patched_package = fixture.read_package("app");
+    let patched_package = fixture.read_package("app");
     remove_source(&mut fixture, "app");
     assert!(
         fixture
@@ -42,9 +43,6 @@ fn removed_source_follows_its_patch() {
     assert_eq!(fixture.read_package("app"), unpatched_package);
     fixture.write_patch("app");
     fixture.follow_archive(&[], &[]);
-    // The archive no longer has the versions of the binaries.
-    let sources = patched_package["command"]["sources"].as_table_mut();
-    sources.unwrap().remove("versions").unwrap();
     assert_eq!(fixture.read_package("app"), patched_package);
 }
 
@@ -325,4 +323,112 @@ fn kept_recipe_gets_the_urls_of_the_current_mirror() {
     let mut files = fixture.read_generated_files();
     files.retain(|path, _| !path.ends_with("template.toml"));
     assert_eq!(files, expected_files);
+}
+
+/// Removes the lines with `key` from the generated file `path`, which an earlier importer has not written.
+fn remove_comment(fixture: &Fixture, path: &str, key: &str) {
+    let text = fixture.read_file(path);
+    let lines = text.split_inclusive('\n');
+    fixture.write_file(
+        path,
+        &String::from_iter(lines.filter(|line| !line.starts_with(key))),
+    );
+}
+
+#[test]
+fn new_patch_of_a_retained_source_must_keep_the_archives_versions() {
+    for is_recorded in [true, false] {
+        let mut fixture = create_fixture(RebuildPolicy::Changed);
+        fixture.add_binary("app-epoch", "Source: app (1)\nVersion: 2:1");
+        fixture.add_binary("app-own", "Source: app (1)\nVersion: 7");
+        fixture.import_all();
+        update_stanzas(&mut fixture.sources, &["Package: app".to_owned()]);
+        if is_recorded {
+            remove_source(&mut fixture, "app");
+        } else {
+            remove_comment(&fixture, "debian/packages/app.toml", "# binary_versions");
+        }
+        fixture.write_patch("app");
+        assert!(
+            fixture
+                .follow_archive(&[], &[])
+                .outdated
+                .contains_key("app")
+        );
+        let package = fixture.read_package("app");
+        let path = package["command"]["sources"]["versions"]["path"].as_str();
+        let text = fixture.read_file(&format!("debian/packages/{}", path.unwrap()));
+        assert_eq!(text, "app 1\napp-epoch 2:1\n");
+    }
+}
+
+#[test]
+fn yanked_patch_of_a_retained_source_supplies_no_root() {
+    for (failed_names, yanked_word, expected) in [
+        (&[][..], "first", "library:library"),
+        (&[], "second", "_archive"),
+        (&["library"], "first", "_archive"),
+        (&["library"], "second", "library_previous:library"),
+    ] {
+        let mut fixture = create_patched_fixture();
+        fixture.follow_archive(failed_names, &[]);
+        let yank = create_yank(change_patch(&fixture, yanked_word));
+        change_patch(&fixture, "second");
+        update_stanzas(&mut fixture.sources, &["Package: library".to_owned()]);
+        fixture.follow_results(BuildResults {
+            patch_yanks: Some(vec![yank]),
+            ..BuildResults::default()
+        });
+        assert_eq!(fixture.follow_archive(&[], &[]).written_file_count, 0);
+        let layers = fixture.list_layers("app");
+        assert!(layers[0].ends_with(expected), "{yanked_word}: {layers:?}");
+    }
+}
+
+#[test]
+fn unrecorded_overrides_are_compared_with_the_retained_recipe() {
+    let texts = [
+        "",
+        "app.cpu_count = 2",
+        "app.cpu_count = 3",
+        "app.profile = 'isolated'",
+        "app.build_options = []",
+        "app.build_options = ['nocheck', 'a\"b']",
+        "app.resources = { memory = '8 GiB', disk = '20 GiB' }",
+    ];
+    let pairs = texts.iter().flat_map(|old| texts.map(|new| (*old, new)));
+    let extra_text = "app.extra_dependencies = ['fakeroot', 'missing | wrapper']";
+    for (old_text, new_text) in pairs.chain([("", extra_text), (extra_text, extra_text)]) {
+        let mut fixture = create_fixture(RebuildPolicy::Changed);
+        fixture.write_file("overrides.toml", old_text);
+        fixture.import_all();
+        remove_source(&mut fixture, "app");
+        remove_comment(&fixture, "debian/template.toml", "# applied_overrides");
+        fixture.write_file("overrides.toml", &format!("{new_text}\nxml.cpu_count = 3"));
+        let change_count = fixture.follow_archive(&[], &[]).unapplied_changes.len();
+        assert_eq!(
+            change_count,
+            usize::from(old_text != new_text),
+            "{old_text} to {new_text}"
+        );
+        fixture.write_file("overrides.toml", old_text);
+        fixture.import_all();
+    }
+}
+
+#[test]
+fn follow_refuses_an_existing_lower_pin_if_no_suites_are_recorded() {
+    let mut fixture = create_fixture(RebuildPolicy::Changed);
+    let old_indexes = (fixture.sources.clone(), fixture.binaries.clone());
+    update_stanzas(&mut fixture.binaries, &["Package: dpkg".to_owned()]);
+    let selection = Selection {
+        build_results: Some(BuildResults::default()),
+        refreshed_sources: vec!["app".to_owned()],
+        ..Selection::default()
+    };
+    fixture.import_selection(&selection).unwrap();
+    (fixture.sources, fixture.binaries) = old_indexes;
+    fs_err::remove_file(fixture.directory.path().join("debian/suites.txt")).unwrap();
+    let error = format!("{:#}", fixture.import_selection(&selection).unwrap_err());
+    assert!(error.contains("has version 2"), "{error}");
 }

@@ -157,7 +157,7 @@ impl Follower<'_> {
         if digest != self.imported_digest {
             // A patch may have been both accepted and replaced since the last poll.
             let results = BuildResults {
-                reproducible_versions: self.fetch_accepted_patches().await?,
+                accepted_versions: self.fetch_accepted_patches().await?,
                 ..BuildResults::default()
             };
             self.import_results(archive, results).await?;
@@ -200,10 +200,11 @@ impl Follower<'_> {
         publisher.network.connect(self.context)
     }
 
-    /// Returns the version of each source with a pending patch that the channel's latest release reproduces.
+    /// Returns the version of each source with a pending patch that the channel's latest release has accepted.
     async fn fetch_accepted_patches(&self) -> anyhow::Result<BTreeMap<String, String>> {
         let fallbacks = Fallbacks::read(&self.arguments.import.output_directory)?;
-        if fallbacks.previous_patches.is_empty() {
+        let names = Vec::from_iter(fallbacks.list_pending_sources());
+        if names.is_empty() {
             return Ok(BTreeMap::new());
         }
         let network = self.connect_network()?;
@@ -211,13 +212,12 @@ impl Follower<'_> {
         let channel = require_channel(self.arguments.channel.clone(), &charter)?;
         let client = StatusClient::new(network.http, &network.genesis, &charter);
         let mut results = BuildResults::default();
-        let names = fallbacks.previous_patches.keys();
         add_accepted_names(&mut results, &client, &channel, None, names).await?;
         let mut versions = HashMap::new();
-        if !results.reproducible_names.is_empty() {
+        if !results.accepted_names.is_empty() {
             versions = self.fetch_released_versions().await?;
         }
-        let names = results.reproducible_names.iter();
+        let names = results.accepted_names.iter();
         Ok(names
             .filter_map(|name| versions.remove_entry(name))
             .collect())
