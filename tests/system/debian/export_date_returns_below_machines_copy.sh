@@ -18,7 +18,8 @@ hearth -q key generate statement.key >/dev/null
 create_apt_root
 rm "$apt_root"/etc/apt/{sources.list.d,apt.conf.d}/*
 echo "deb [arch=amd64 signed-by=$work_directory/keyring.gpg] $mirror_url/export staging main" >>"$apt_root/etc/apt/sources.list"
-export_channel "${clock[@]}" || report_setup_error "the first export failed: $(cat export.log)"
+mkdir first && ln -s "${first_program:-$(command -v hearth)}" first/hearth
+PATH=$PWD/first:$PATH export_channel "${clock[@]}" || report_setup_error "the first export failed: $(cat export.log)"
 "${clock[@]}" apt-get update >update.log 2>&1 || report_setup_error "the first update failed: $(cat update.log)"
 install_packages tool
 echo patched >b/files/tool/content

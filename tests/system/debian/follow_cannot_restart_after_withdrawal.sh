@@ -13,7 +13,8 @@ for name in library first second; do create_source $name 1.0-1 "$name\nArchitect
 sed -i '1a Build-Depends: library' sources/{first,second}/debian/control
 for name in library first second; do upload_source main $name; done
 upload_update library 1.0-1+deb13u1
-start_follow --all
+mkdir first && ln -s "${first_program:-$(command -v hearth)}" first/hearth
+PATH=$PWD/first:$PATH start_follow --all
 create_apt_root
 wait_until is_offered_with_revision first 1.0-1
 
