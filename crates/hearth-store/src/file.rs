@@ -349,4 +349,30 @@ mod tests {
             assert!(matches!(result, Err(StoreError::Corrupt(_))), "{result:?}");
         }
     }
+
+    #[test]
+    fn a_bit_flip_in_a_page_header_of_a_closed_file_changes_no_row() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("rows.redb");
+        let rows = RowMap::from_iter((1..10).map(|byte| ([byte; 33], Some(vec![byte; 1000]))));
+        RowFile::open(&path).unwrap().commit(&rows).unwrap();
+        let bytes = std::fs::read(&path).unwrap();
+        let used_pages = (4096..bytes.len()).step_by(4096);
+        for page in used_pages.filter(|offset| bytes[*offset] != 0) {
+            for offset in page..page + 8 {
+                let mut damaged = bytes.clone();
+                damaged[offset] ^= 0x40;
+                std::fs::write(&path, damaged).unwrap();
+                match RowFile::open(&path) {
+                    Ok(file) => {
+                        for (key, value) in &rows {
+                            let row = file.begin_read().unwrap().read_row(key, <[u8]>::to_vec);
+                            assert_eq!(row.unwrap(), *value, "offset {offset}");
+                        }
+                    }
+                    Err(error) => assert!(matches!(error, StoreError::Corrupt(_)), "{error}"),
+                }
+            }
+        }
+    }
 }
