@@ -45,6 +45,11 @@ def write_project(directory, files):
     return directory / "package-lock.json"
 
 
+def install_project(directory):
+    """Uses an empty cache, because npm takes a tarball that another case has cached without requesting `resolved`."""
+    return run_program(directory, "npm", "ci", "--cache", f"{directory}-cache", check=False)
+
+
 def check_promise(devnet):
     devnet.publish_library()
     manifest = {"name": "project", "version": "1.0.0", "dependencies": {"library": "1"}, "workspaces": ["tool"]}
@@ -55,7 +60,7 @@ def check_promise(devnet):
     require(devnet.verify_lock().returncode == 0, f"the lock of version 2: {format_output(devnet.verify_lock())}")
     # The section for npm 6 would reveal each mutation of an entry.
     del files["package-lock.json"]["dependencies"]
-    return check_mutations(devnet, files, list_mutations(devnet), 100, write_project, lambda directory: run_program(directory, "npm", "ci", check=False))
+    return check_mutations(devnet, files, list_mutations(devnet), 100, write_project, install_project)
 
 
 run_case(check_promise, NpmDevnet())
