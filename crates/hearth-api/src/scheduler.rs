@@ -111,6 +111,21 @@ pub enum RunResult {
     LocalInputFailed(String),
 }
 
+/// Marks a [`RunResult::HostError`] as a quota error. Earlier schedulers could not decode a new variant.
+const QUOTA_ERROR_PREFIX: &str = "disk quota: ";
+
+impl RunResult {
+    /// The run exceeds a limit that [`Poll::capacity`] does not state, so it would fail again on this
+    /// machine, but may fit on another with the same capacity.
+    pub fn from_quota_error(reason: &str) -> Self {
+        Self::HostError([QUOTA_ERROR_PREFIX, reason].concat())
+    }
+
+    pub fn is_quota_error(&self) -> bool {
+        matches!(self, Self::HostError(text) if text.starts_with(QUOTA_ERROR_PREFIX))
+    }
+}
+
 /// A final lease of the serial level builds up to this many times, until two builds have equal
 /// outputs. If 70% of all builds agree, it signs another output with a probability below 0.011.
 pub const MAX_FINAL_RUN_COUNT: usize = 6;

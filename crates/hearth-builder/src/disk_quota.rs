@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use hearth_core::{BlobRef, hash_in_domain};
+use hearth_executor::DerivedCache;
 use hearth_transfer::run_blocking;
 use parking_lot::Mutex;
 
@@ -107,7 +108,7 @@ pub(crate) struct InputQuota {
 }
 
 impl InputQuota {
-    fn new(max_bytes: u64) -> Self {
+    pub(crate) fn new(max_bytes: u64) -> Self {
         Self {
             max_bytes,
             max_root_bytes: u64::MAX,
@@ -115,15 +116,14 @@ impl InputQuota {
         }
     }
 
-    /// The error is the host's. No offer states this quota, so [`RunError::LimitExceeded`] would also
-    /// exclude the machines that have a larger one beside the same limit for a build's files.
-    fn check_size(&self, input_bytes: u64) -> anyhow::Result<()> {
-        anyhow::ensure!(
-            input_bytes <= self.max_bytes,
-            "the inputs have {}, and `max_disk_bytes` leaves them {}",
-            ByteSize(input_bytes).display().si(),
-            ByteSize(self.max_bytes).display().si()
-        );
+    fn check_size(&self, input_bytes: u64) -> Result<(), RunError> {
+        if input_bytes > self.max_bytes {
+            return Err(RunError::QuotaExceeded(format!(
+                "the inputs have {}, and `max_disk_bytes` leaves them {}",
+                ByteSize(input_bytes).display().si(),
+                ByteSize(self.max_bytes).display().si()
+            )));
+        }
         Ok(())
     }
 
@@ -154,7 +154,10 @@ impl InputQuota {
             tokio::time::sleep(RETRY_INTERVAL).await;
         };
         drop(waiter);
-        self.free_space(cache, 0).await?;
+        if cache.get_total_size() > self.max_bytes {
+            let (cache, max_bytes) = (cache.clone(), self.max_bytes);
+            run_blocking(move || cache.shrink_cache(&|_| max_bytes)).await?;
+        }
         Ok(grant)
     }
 
@@ -163,7 +166,7 @@ impl InputQuota {
         cache: &InputCache,
         waiter: &Arc<Waiter>,
         key: [u8; 32],
-    ) -> anyhow::Result<Option<Arc<QuotaGrant>>> {
+    ) -> Result<Option<Arc<QuotaGrant>>, RunError> {
         let mut state = self.state.lock();
         let (own_bytes, other_bytes) = cache.compute_pinned_sizes(&waiter.blobs);
         let oversized = state.oversized_grants.iter().find(|grant| grant.0 == key);
@@ -192,23 +195,39 @@ impl InputQuota {
         let measured_cache = cache.clone();
         run_blocking(move || measured_cache.measure_trees(|input| !input.is_missing())).await;
         let input_bytes = grant.inputs.iter().map(|input| input.get_size()).sum();
-        Ok(self.check_size(input_bytes).inspect_err(|_| {
+        self.check_size(input_bytes).inspect_err(|_| {
             let grants = &mut self.state.lock().oversized_grants;
             grants.truncate(MAX_OVERSIZED_GRANT_COUNT - 1);
             grants.push_front((grant.key, input_bytes));
-        })?)
+        })
     }
 
-    /// Evicts unused inputs until `needed_bytes` of the quota are free, or none is left.
-    pub(crate) async fn free_space(
+    /// Evicts unused entries until both caches fit their shares with `needed_bytes` to spare. The derived
+    /// trees may use what the inputs leave of theirs, and pinned ones displace unused inputs. It blocks.
+    pub(crate) fn free_space(
         &self,
-        cache: &Arc<InputCache>,
+        inputs: &InputCache,
+        derived: &DerivedCache,
         needed_bytes: u64,
     ) -> std::io::Result<()> {
-        let max_bytes = self.max_bytes.saturating_sub(needed_bytes);
-        if cache.get_total_size() > max_bytes {
-            let cache = cache.clone();
-            run_blocking(move || cache.shrink_cache(&|_| max_bytes)).await?;
+        let derived_share = self.max_bytes / DERIVED_SPACE_DIVISOR;
+        // Returns the size of the derived trees beyond their own share.
+        let shrink_derived = |needed_bytes: u64| -> std::io::Result<u64> {
+            let used_bytes = inputs.get_total_size().saturating_add(needed_bytes);
+            let max_bytes = derived_share + self.max_bytes.saturating_sub(used_bytes);
+            let (_, derived_bytes) = derived.evict_entries(|_| max_bytes)?;
+            Ok(derived_bytes.saturating_sub(derived_share))
+        };
+        inputs.evict_inputs()?;
+        let excess_bytes = shrink_derived(0)?;
+        let max_input_bytes = self
+            .max_bytes
+            .saturating_sub(needed_bytes.saturating_add(excess_bytes));
+        if inputs.get_total_size() > max_input_bytes {
+            inputs.shrink_cache(&|_| max_input_bytes)?;
+        }
+        if needed_bytes > 0 && excess_bytes > 0 {
+            shrink_derived(needed_bytes)?;
         }
         Ok(())
     }
@@ -242,7 +261,7 @@ mod tests {
         let quota = InputQuota::new(100);
         let reserve_inputs = |sizes: &[u64]| quota.reserve_inputs(&cache, create_blobs(sizes));
         let result = reserve_inputs(&[50, 51]).await;
-        assert!(matches!(result, Err(RunError::Host(_))));
+        assert!(matches!(result, Err(RunError::QuotaExceeded(_))));
         let first_pins = reserve_inputs(&[50, 30]).await.unwrap();
         drop(reserve_inputs(&[50, 50, 20]).await.unwrap());
         let mut second = Box::pin(reserve_inputs(&[50, 40]));
@@ -287,7 +306,9 @@ mod tests {
         cache.restore_inputs(vec![(blobs[0], None)]);
         assert!(quota.measure_inputs(&cache, &grant).await.is_err());
         drop(grant);
-        quota.free_space(&cache, 0).await.unwrap();
+        let path = directory.path();
+        let derived = DerivedCache::open(path.join("derived"), path.to_owned(), 0).unwrap();
+        quota.free_space(&cache, &derived, 0).unwrap();
         assert!(!tree.exists());
         assert!(quota.reserve_inputs(&cache, blobs).await.is_err());
     }

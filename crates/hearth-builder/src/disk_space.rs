@@ -124,7 +124,7 @@ pub(crate) fn is_disk_full(error: &RunError) -> bool {
 
 impl Evictable for hearth_executor::DerivedCache {
     fn shrink_cache(&self, compute_limit: &dyn Fn(u64) -> u64) -> io::Result<bool> {
-        self.evict_entries(compute_limit)
+        Ok(self.evict_entries(compute_limit)?.0)
     }
 }
 

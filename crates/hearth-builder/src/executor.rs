@@ -30,7 +30,7 @@ pub(crate) struct HostExecutor(Arc<Machine>);
 
 struct Machine {
     inputs: Arc<InputCache>,
-    input_quota: Option<InputQuota>,
+    input_quota: Option<Arc<InputQuota>>,
     derived: DerivedCache,
     served_cache: OnceLock<Arc<VolunteerCache>>,
     disk: DiskSpace,
@@ -49,13 +49,6 @@ impl Machine {
             caches.push(&**cache);
         }
         caches
-    }
-
-    /// Evicts unused inputs and derived trees until the rest fit their limits. It blocks.
-    fn evict_entries(&self) -> std::io::Result<()> {
-        self.inputs.evict_inputs()?;
-        let max_bytes = self.inputs.get_max_bytes() / DERIVED_SPACE_DIVISOR;
-        self.derived.shrink_cache(&|_| max_bytes).map(drop)
     }
 
     fn select_cache<'a>(&'a self, private_cache: Option<&'a PrivateCache>) -> &'a DerivedCache {
@@ -110,7 +103,7 @@ impl HostExecutor {
             disk: DiskSpace::new(data_directory.to_owned()),
             local_inputs: LocalInputs::default(),
             inputs: inputs.into(),
-            input_quota,
+            input_quota: input_quota.map(Arc::new),
             limits,
         })))
     }
@@ -132,25 +125,24 @@ impl HostExecutor {
 
     /// Applies the limits, which may be lower than those of the earlier process. It blocks.
     pub(crate) fn apply_limits(&self) -> std::io::Result<()> {
-        if self.0.input_quota.is_some() {
-            self.0.evict_entries()?;
+        if let Some(quota) = &self.0.input_quota {
+            quota.free_space(&self.0.inputs, &self.0.derived, 0)?;
             self.0.inputs.measure_trees(|_| true);
-            self.0.evict_entries()?;
+            quota.free_space(&self.0.inputs, &self.0.derived, 0)?;
         }
         Ok(())
     }
 
-    /// Under `max_disk_bytes`, evicts what a run has pinned beyond the limits, and makes room for the
-    /// compressed copies of its outputs, which exist beside their trees.
-    async fn restore_quota(&self, result: Option<&BuildResult>) -> std::io::Result<()> {
-        let Some(quota) = &self.0.input_quota else {
-            return Ok(());
+    /// Under `max_disk_bytes`, calls [`InputQuota::free_space`]. Its error fails no run.
+    async fn enforce_quota(&self, needed_bytes: u64) {
+        let Some(quota) = self.0.input_quota.clone() else {
+            return;
         };
         let machine = self.0.clone();
-        run_blocking(move || machine.evict_entries()).await?;
-        let contents = result.iter().flat_map(|result| &result.contents);
-        let output_bytes = contents.map(|(blob, _)| blob.size).sum();
-        quota.free_space(&self.0.inputs, output_bytes).await
+        let evict = move || quota.free_space(&machine.inputs, &machine.derived, needed_bytes);
+        if let Err(error) = run_blocking(evict).await {
+            tracing::warn!(%error, "cannot evict the entries beyond `max_disk_bytes`");
+        }
     }
 
     /// Evicts unused entries until the missing inputs of `plan` and its build fit on the disk.
@@ -197,6 +189,7 @@ impl HostExecutor {
                     .await?,
             );
         }
+        self.enforce_quota(0).await;
         let _pins = self.free_space(&plan).await?;
         let inputs = self.0.inputs.fetch_inputs(run, plan.list_blobs()).await?;
         if let Some((quota, grant)) = self.0.input_quota.as_ref().zip(quota_grant.as_ref()) {
@@ -362,9 +355,10 @@ impl Executor for HostExecutor {
                 result = self.execute_once(run).await;
             }
         }
-        if let Err(error) = self.restore_quota(result.as_ref().ok()).await {
-            tracing::warn!(%error, "cannot evict the entries beyond `max_disk_bytes`");
-        }
+        // The compressed copies of the outputs exist beside their trees.
+        let contents = result.iter().flat_map(|result| &result.contents);
+        let output_bytes = contents.map(|(blob, _)| blob.size).sum();
+        self.enforce_quota(output_bytes).await;
         result
     }
 }
@@ -378,6 +372,8 @@ impl HostExecutor {
                 .clone()
                 .run_step(|execution| execution.prepare_job())
                 .await?;
+            // The job pins its root and its local inputs, so unused inputs make room for them.
+            self.enforce_quota(0).await;
             Ok::<_, RunError>((fetched, Arc::new(job)))
         };
         let (fetched, job) = run.run_fetch_phase(prepare).await?;
@@ -484,6 +480,64 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let executor = HostExecutor::open(directory.path(), Some(1 << 20), None, Limits::default());
         (executor.unwrap(), directory)
+    }
+
+    #[tokio::test]
+    async fn derived_trees_use_the_quota_that_the_inputs_leave() {
+        // The inputs have a share of 40,000 bytes, and the derived trees one of 10,000.
+        let directory = tempfile::tempdir().unwrap();
+        let quota = Some(InputQuota::new(40_000));
+        let executor =
+            HostExecutor::open(directory.path(), Some(40_000), quota, Limits::default()).unwrap();
+        let inputs = &executor.0.inputs;
+        let pin_input = |size| {
+            inputs.pin_inputs(&[BlobRef {
+                size,
+                ..BlobRef::from_nar(b"input")
+            }])
+        };
+        let count_derived = || {
+            fs_err::read_dir(directory.path().join("derived"))
+                .unwrap()
+                .count()
+        };
+        drop(pin_input(35_000));
+        let run = Run::new(create_builder("", None), create_local_assignment(25_000));
+        executor.execute(&run).await.unwrap();
+        assert_eq!((count_derived(), inputs.get_total_size()), (1, 0));
+        for (input_bytes, output_bytes, expected_count) in [(20_000, 0, 1), (20_000, 10_000, 0)] {
+            let _pins = pin_input(input_bytes);
+            executor.enforce_quota(output_bytes).await;
+            assert_eq!(count_derived(), expected_count);
+        }
+    }
+
+    #[tokio::test]
+    async fn inputs_and_root_layers_beyond_the_quota_give_a_quota_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let quota = Some(InputQuota::new(0));
+        let executor =
+            HostExecutor::open(directory.path(), None, quota, Limits::default()).unwrap();
+        let mut assignment = create_local_assignment(100);
+        let task = Arc::make_mut(&mut assignment.task);
+        let node = HashedNode::new(ClosureNode {
+            content: hearth_core::Content::Blob(BlobRef::from_nar(b"input")),
+            ..ClosureNode::clone(&task.closure[0])
+        });
+        task.build.inputs = vec![node.get_id()];
+        task.closure = vec![Arc::new(node)];
+        task.local_builds.clear();
+        let run = Run::new(create_builder("", None), assignment);
+        let result = run.complete(&executor, Arc::new(Semaphore::new(1))).await;
+        assert!(result.is_quota_error(), "{result:?}");
+        let error = anyhow::Error::from(hearth_executor::OversizedRoot {
+            root_bytes: 2,
+            max_bytes: 1,
+        });
+        assert!(matches!(
+            error.context("local input").into(),
+            RunError::QuotaExceeded(_)
+        ));
     }
 
     #[tokio::test]

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use hearth_api::closures::NodePool;
 use hearth_api::scheduler::{Assignment, Build, RunPhase, RunResult};
 use hearth_core::{ActionId, BlobId};
-use hearth_executor::LocalBuildFailure;
+use hearth_executor::{LocalBuildFailure, OversizedRoot};
 use hearth_io::CancellationToken;
 use hearth_sandbox::HostError;
 use hearth_transfer::{FetchError, VolunteerFetcher};
@@ -42,6 +42,9 @@ pub enum RunError {
     /// The run would fail in the same way again on this machine.
     #[error("{0}")]
     LimitExceeded(String),
+    /// The same, by a share of `max_disk_bytes` that no offer states.
+    #[error("{0}")]
+    QuotaExceeded(String),
     /// The action names an input that no machine can unpack. This one is signed, as a failure.
     #[error("input {0} is invalid: {1}")]
     InvalidInput(BlobId, String),
@@ -55,6 +58,7 @@ impl From<anyhow::Error> for RunError {
     fn from(error: anyhow::Error) -> Self {
         match error.downcast_ref() {
             Some(HostError::LimitExceeded { .. }) => Self::LimitExceeded(format!("{error:#}")),
+            _ if error.is::<OversizedRoot>() => Self::QuotaExceeded(format!("{error:#}")),
             _ if error.is::<LocalBuildFailure>() => Self::LocalInputFailed(format!("{error:#}")),
             _ => Self::Host(error),
         }
@@ -289,6 +293,7 @@ impl Run {
                         RunResult::InputUnavailable(blob)
                     }
                     RunError::LimitExceeded(reason) => RunResult::LimitExceeded(reason),
+                    RunError::QuotaExceeded(reason) => RunResult::from_quota_error(&reason),
                     RunError::LocalInputFailed(reason) => RunResult::LocalInputFailed(reason),
                     other => RunResult::HostError(other.to_string()),
                 }

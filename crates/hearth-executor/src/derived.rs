@@ -367,8 +367,8 @@ impl DerivedCache {
     }
 
     /// Removes unused entries, least recently used first, until the size of the rest is at most
-    /// `compute_limit` of the current size. Returns whether it removed any.
-    pub fn evict_entries(&self, compute_limit: impl FnOnce(u64) -> u64) -> io::Result<bool> {
+    /// `compute_limit` of the current size. Returns whether it removed any, and the size of the rest.
+    pub fn evict_entries(&self, compute_limit: impl FnOnce(u64) -> u64) -> io::Result<(bool, u64)> {
         let mut entries = Vec::new();
         for entry in fs_err::read_dir(&self.directory)? {
             let directory = entry?.path();
@@ -394,7 +394,7 @@ impl DerivedCache {
                 has_evicted = true;
             }
         }
-        Ok(has_evicted)
+        Ok((has_evicted, total_bytes.try_into().unwrap_or(u64::MAX)))
     }
 }
 

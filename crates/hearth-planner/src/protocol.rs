@@ -47,6 +47,9 @@ pub struct Requirements {
     /// The capacities of machines on which the build exceeded a limit. A machine must have more of
     /// some resource than each of them.
     pub exceeded_capacities: Vec<Resources>,
+    /// The machines whose disk quota the run exceeded. It is not sent: a dispatcher reads their polls itself.
+    #[borsh(skip)]
+    pub excluded_machines: Vec<KeyIndex>,
 }
 
 /// What a machine says that it can run.

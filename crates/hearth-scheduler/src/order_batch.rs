@@ -203,6 +203,7 @@ mod tests {
                 profiles: Vec::new(),
                 resources: Resources::default(),
                 exceeded_capacities: Vec::new(),
+                excluded_machines: Vec::new(),
             }),
             work_ms: 0,
             deadline_ms: 0,

@@ -6,6 +6,6 @@
 
 **Cause.** The builder reported an exceeded limit. The planner then requires a larger offer, but an offer states the limit of a build's files and not the inputs' quota.
 
-**Fix.** The refusal is a host error, which a dispatcher retries on the operator's other machines. Adding the quota to the offer would have changed the poll's format. A package that fits nowhere is now tried every 30 s instead of every hour; a refusal downloads nothing.
+**Fix.** The refusal is a [quota error](../../quota-errors.md), which excludes only its machine. The first fix, a plain host error, caused [a regression](oversized_inputs_wait_behind_rebuild.md).
 
 **Tests.** The script, and `run_waits_until_its_inputs_fit_and_fails_if_they_never_can`.

@@ -11,7 +11,9 @@ use hearth_api::attestation::{ATTEST_PATH, Attestation, AttestationRequest};
 use hearth_api::closures::{ClosureEncoder, EncodedClosures, HashedNode, SentNodes};
 use hearth_api::log::{APPEND_PATH, AppendResult, Receipt};
 use hearth_api::mirror::{MISSING_BLOBS_PATH, MissingBlobsPage};
-use hearth_api::scheduler::{Assignment, Build, LeaseId, POLL_PATH, Poll, PollResponse, Task};
+use hearth_api::scheduler::{
+    Assignment, Build, LeaseId, POLL_PATH, Poll, PollResponse, RunResult, Task,
+};
 use hearth_core::{
     ActionId, BlobId, BlobRef, DrawPolicy, Format, Job, Level, Outcome, Quorum, Recipe, Record,
     Replica, Scheduler, Services, Signed, Submission, VrfKey, hash_in_domain,
@@ -100,6 +102,8 @@ struct MockNode {
     last_poll: Mutex<Option<Poll>>,
     assignments: Mutex<Vec<Assignment>>,
     closures: Mutex<EncodedClosures>,
+    /// The responses to polls that list a finished run wait while a test holds it.
+    report_lock: tokio::sync::Mutex<()>,
     /// Appends wait while a test holds it.
     append_lock: tokio::sync::Mutex<()>,
     /// The length of each append that has arrived.
@@ -112,7 +116,11 @@ impl MockNode {
     fn start() -> (Arc<Self>, String) {
         type Node = State<Arc<MockNode>>;
         let handle_poll = async |node: Node, Borsh(poll): Borsh<Signed<Poll>>| {
+            let has_finished_run = !poll.body.finished_runs.is_empty();
             *node.last_poll.lock() = Some(poll.body);
+            if has_finished_run {
+                drop(node.report_lock.lock().await);
+            }
             tokio::time::sleep(Duration::from_millis(20)).await;
             hearth_io::wire::encode_compressed(&PollResponse {
                 assignments: std::mem::take(&mut *node.assignments.lock()),
@@ -383,6 +391,7 @@ impl Executor for RecordingExecutor {
 #[tokio::test]
 async fn a_paused_builder_returns_a_late_assignment() {
     let (node, url) = MockNode::start();
+    let report_guard = node.report_lock.lock().await;
     let builder = create_builder(&url, None);
     builder
         .suspension
@@ -392,13 +401,33 @@ async fn a_paused_builder_returns_a_late_assignment() {
     let executor = Arc::new(RecordingExecutor::default());
     let running = (builder.clone(), executor.clone());
     tokio::spawn(async move { running.0.run(running.1, CancellationToken::new()).await });
+    let list_results = || {
+        let poll = node.last_poll.lock();
+        let runs = poll.iter().flat_map(|poll| &poll.finished_runs);
+        Vec::from_iter(runs.map(|run| (run.lease, run.result.clone())))
+    };
+    wait_until(|| builder.is_poller_drained.load(Relaxed) || !list_results().is_empty()).await;
+    assert!(!builder.is_poller_drained.load(Relaxed));
+    assert_eq!(list_results(), [(LeaseId(1), RunResult::Cancelled)]);
+    drop(report_guard);
     wait_until(|| builder.is_poller_drained.load(Relaxed)).await;
     assert!(executor.run_versions.lock().is_empty());
     assert_eq!(builder.metrics.abandoned_runs.get(), 1);
 }
 
+/// A [`FailingExecutor`] whose runs wait while a test holds the lock.
+#[derive(Default)]
+struct BlockedExecutor(tokio::sync::Mutex<()>);
+
+impl Executor for BlockedExecutor {
+    async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
+        drop(self.0.lock().await);
+        FailingExecutor.execute(run).await
+    }
+}
+
 #[tokio::test]
-async fn a_drain_waits_for_the_record_of_a_run() {
+async fn a_drain_waits_for_a_run_and_its_record() {
     let (node, url) = MockNode::start();
     let append_guard = node.append_lock.lock().await;
     let directory = tempfile::tempdir().unwrap();
@@ -411,29 +440,35 @@ async fn a_drain_waits_for_the_record_of_a_run() {
     send_request(ControlRequest::Resume).await;
 
     node.assignments.lock().push(create_assignment(1));
-    let running = builder.clone();
-    tokio::spawn(async move {
-        running
-            .run(Arc::new(FailingExecutor), CancellationToken::new())
-            .await
-    });
+    let executor = Arc::new(BlockedExecutor::default());
+    let run_guard = executor.0.lock().await;
+    let running = (builder.clone(), executor.clone());
+    tokio::spawn(async move { running.0.run(running.1, CancellationToken::new()).await });
     let is_accepting_runs = || {
         node.last_poll
             .lock()
             .as_ref()
             .map(|poll| poll.is_accepting_runs)
     };
-    wait_until(|| !node.append_lengths.lock().is_empty()).await;
+    let assert_not_drained = async |expected_record_count| {
+        for _ in 0..3 {
+            *node.last_poll.lock() = None;
+            wait_until(|| is_accepting_runs() == Some(false)).await;
+            let status = send_request(ControlRequest::Status).await;
+            assert_eq!(
+                (status.is_drained, status.unpublished_record_count),
+                (false, expected_record_count)
+            );
+        }
+    };
+    wait_until(|| builder.metrics.active_runs.get() == 1).await;
     assert!(!send_request(ControlRequest::Pause).await.is_drained);
-    for _ in 0..3 {
-        *node.last_poll.lock() = None;
-        wait_until(|| is_accepting_runs() == Some(false)).await;
-        let status = send_request(ControlRequest::Status).await;
-        assert_eq!(
-            (status.is_drained, status.unpublished_record_count),
-            (false, 1)
-        );
+    assert_not_drained(0).await;
+    drop(run_guard);
+    while node.append_lengths.lock().is_empty() {
+        assert!(!send_request(ControlRequest::Status).await.is_drained);
     }
+    assert_not_drained(1).await;
     drop(append_guard);
     wait_until(|| builder.is_poller_drained.load(Relaxed)).await;
     assert!(send_request(ControlRequest::Status).await.is_drained);

@@ -19,7 +19,7 @@ const MAX_JOB_COUNT: usize = 1_024;
 
 #[derive(Debug, Default)]
 pub(super) struct Failures {
-    /// The time of each job's last error, the number of its errors, and whether the last was a timeout.
+    /// The time of each job's last error, the number of its errors, and whether the last was a timeout or a quota error.
     jobs: HashMap<JobId, (Millis, usize, bool)>,
     penalized_until: Millis,
     last_success_at: Millis,
@@ -29,6 +29,12 @@ impl Failures {
     pub(super) fn record_error(&mut self, now: Millis, job: JobId) {
         self.penalized_until = self.penalized_until.max(now + PENALTY_DURATION_MS);
         self.insert_entry(job, (now, self.count_errors(now, &job) + 1, false));
+    }
+
+    /// The error would repeat, so `job` gets the longest exclusion at once. It says nothing about other jobs.
+    pub(super) fn record_quota_error(&mut self, now: Millis, job: JobId) {
+        let count = self.count_errors(now, &job) + EXCLUSION_DURATIONS_MS.len();
+        self.insert_entry(job, (now, count, true));
     }
 
     /// `max_error_count` is the most errors of `job` on a machine of this operator. The latest timeout
@@ -53,7 +59,7 @@ impl Failures {
         self.last_success_at = now;
     }
 
-    /// Whether some run has succeeded since the last error of `job`, which was no timeout.
+    /// Whether some run has succeeded since the last error of `job`, which was no timeout or quota error.
     pub(super) fn has_recovered(&self, job: &JobId) -> bool {
         self.jobs
             .get(job)

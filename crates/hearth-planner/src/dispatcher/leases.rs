@@ -58,6 +58,10 @@ pub(super) fn reconcile_leases(
                 machine.failures.record_success(now);
             }
             Some(RunResult::LimitExceeded(_)) => {}
+            Some(result) if result.is_quota_error() => {
+                machine.failures.record_quota_error(now, lease.job);
+                operator.record_failure(now);
+            }
             // The run failed, or the builder dropped it without an order.
             _ => {
                 machine.failures.record_error(now, lease.job);

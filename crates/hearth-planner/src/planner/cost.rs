@@ -48,9 +48,9 @@ impl Selector<'_> {
         let Some(needs) = job.get_requirements(self.fleet, operator) else {
             return false;
         };
-        let mut offers = self.fleet.list_machines(operator).map(|each| &each.offer);
+        let mut machines = self.fleet.list_machines(operator);
         self.fleet.is_online(operator)
-            && !offers.any(|offer| offer.platform == needs.platform && offer.meets(&needs))
+            && !machines.any(|each| each.offer.platform == needs.platform && each.meets(&needs))
     }
 
     /// Estimates the operator's run as it is, or else a new one of `class`.

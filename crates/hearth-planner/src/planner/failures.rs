@@ -24,6 +24,8 @@ pub(super) struct Failures {
     pub failed_machines: Vec<KeyIndex>,
     /// The number of host errors of assigned attempts on each machine.
     pub machine_error_counts: BTreeMap<KeyIndex, u32>,
+    /// When an attempt exceeded the disk quota of each machine.
+    pub quota_error_times: BTreeMap<(OperatorId, KeyIndex), Millis>,
     /// The latest reason that a builder gave for ending a run without a record.
     pub last_error: Option<String>,
     /// The host errors since the last vote that counts in [`super::hedging::Hedging::answer_count`].
@@ -38,7 +40,29 @@ pub(super) struct Failures {
     pub max_host_error_ms: Millis,
 }
 
+impl Failures {
+    /// Returns the entries of `quota_error_times` for the machines of `operator`.
+    pub(super) fn list_quota_errors(
+        &self,
+        operator: OperatorId,
+    ) -> impl Iterator<Item = (KeyIndex, Millis)> {
+        self.quota_error_times
+            .range((operator, KeyIndex(0))..=(operator, KeyIndex(u32::MAX)))
+            .map(|(&(_, key), &time)| (key, time))
+    }
+}
+
 impl Job {
+    /// Whether `run` has exceeded a limit or a disk quota.
+    pub(super) fn is_over_limit(&self, run: &Run) -> bool {
+        run.exceeded_limit.is_some()
+            || self
+                .failures
+                .list_quota_errors(run.operator)
+                .next()
+                .is_some()
+    }
+
     /// Finds the capacities that are too small for every operator. The operators that exceeded a limit
     /// with at least that capacity must pass the draw rule, which colluders do not. A success with no
     /// more capacity shows that the limit is one that no offer states, such as a timeout.
@@ -93,6 +117,11 @@ impl Job {
         let own_limit = self.find_run(operator).and_then(|run| run.exceeded_limit);
         // A builder that restarted since then may have raised a limit that no offer states.
         let joined_at = fleet.get_join_time(self.platform, operator);
+        for (key, time) in self.failures.list_quota_errors(operator) {
+            if time >= joined_at {
+                Arc::make_mut(&mut requirements).excluded_machines.push(key);
+            }
+        }
         if own_limit.is_some_and(|(_, time)| time < joined_at) {
             return Some(requirements);
         }
@@ -117,7 +146,7 @@ impl Job {
         let requirements = self.get_requirements(fleet, operator);
         fleet.list_machines(operator).filter(move |machine| {
             requirements.as_ref().is_some_and(|needs| {
-                machine.offer.platform == needs.platform && machine.offer.meets(needs)
+                machine.offer.platform == needs.platform && machine.meets(needs)
             })
         })
     }

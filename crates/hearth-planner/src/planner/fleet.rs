@@ -41,6 +41,8 @@ pub(super) struct PlatformFleet {
     /// The threshold of the platform's latest draw rule.
     pub threshold: u32,
     pub slot_count: f32,
+    /// The number of pools with [`Pool::has_paused_machine`].
+    pub paused_operator_count: u32,
     pub total_speed: f32,
     /// The speed of the median operator's fastest machine: what a quorum reaches without skipping.
     pub quorum_speed: f32,
@@ -62,6 +64,8 @@ impl PlatformFleet {
         };
         self.slot_count = sum_capped(|pool| pool.slot_count as f32);
         self.total_speed = sum_capped(|pool| pool.total_speed);
+        let paused_pools = self.pools.iter().filter(|pool| pool.has_paused_machine);
+        self.paused_operator_count = paused_pools.count() as u32;
         let fastest = pools().filter_map(|pool| machines[pool.machines[0].0 as usize].as_ref());
         self.quorum_speed = select_median(fastest.map(|machine| machine.speed)).unwrap_or(1.0);
     }
@@ -85,6 +89,8 @@ pub(super) struct Fleet {
     dirty_operators: BTreeMap<OperatorId, bool>,
     /// How often an operator has gained a machine since the count was last cleared.
     pub arrival_count: usize,
+    /// Whether a paused machine has left since this was last cleared. No queued run shows that.
+    pub has_paused_departure: bool,
     pub last_arrival_at: Millis,
     /// When this planner took over. Any offline operator may have left with its predecessor.
     pub created_at: Millis,
@@ -241,6 +247,7 @@ impl Fleet {
     pub(super) fn remove_machine(&mut self, now: Millis, key: KeyIndex) -> Option<Machine> {
         self.withdraw_offer(now, key);
         let machine = self.machines.get_mut(key.0 as usize)?.take()?;
+        self.has_paused_departure |= machine.is_paused;
         self.operator_machines
             .entry(machine.operator)
             .or_default()
@@ -291,7 +298,8 @@ impl Fleet {
                 if pool.nodes != current.nodes || current.nodes.len() > 1 {
                     moved_operators.insert(operator);
                 }
-                has_new_size |= pool.slot_count != current.slot_count;
+                has_new_size |= pool.slot_count != current.slot_count
+                    || pool.has_paused_machine != current.has_paused_machine;
                 let joined_at = if has_new_machine { now } else { pool.joined_at };
                 *pool = Pool {
                     backlog: pool.backlog,
@@ -336,7 +344,12 @@ impl Fleet {
             .filter(|(_, machine)| machine.offer.platform == *platform && machine.has_capacity())
             .collect();
         machines.sort_by(|left, right| right.1.speed.total_cmp(&left.1.speed));
-        let mut pool = Pool::default();
+        let is_paused =
+            |machine: &Machine| machine.is_paused && machine.offer.platform == *platform;
+        let mut pool = Pool {
+            has_paused_machine: self.list_machines(operator).any(is_paused),
+            ..Pool::default()
+        };
         for (key, machine) in machines {
             pool.nodes.insert(machine.node);
             pool.machines.push(key);

@@ -344,6 +344,12 @@ impl Job {
                 self.reselect_at = 0;
             }
         }
+        let quota_error_times = &mut self.failures.quota_error_times;
+        let previous_count = quota_error_times.len();
+        quota_error_times.retain(|_, time| !is_due(*time + RETRY_INTERVAL_MS));
+        if quota_error_times.len() < previous_count {
+            self.reselect_at = 0;
+        }
         for time in [&mut self.hedging.paused_until, &mut self.hedging.retry_at] {
             if *time > 0 && is_due(*time) {
                 *time = 0;

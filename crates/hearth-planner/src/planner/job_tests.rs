@@ -101,6 +101,7 @@ fn prepare_job(job: &mut Job, work_ms: f32) {
         profiles: Vec::new(),
         resources: Default::default(),
         exceeded_capacities: Vec::new(),
+        excluded_machines: Vec::new(),
     }));
 }
 

@@ -387,6 +387,7 @@ impl Planner {
             self.storage.repeat_queries();
             self.fleet.sample_queues();
             let arrival_count = std::mem::take(&mut self.fleet.arrival_count);
+            let has_paused_departure = std::mem::take(&mut self.fleet.has_paused_departure);
             // After an outage, the queued runs that replace the absent operators are not needed.
             let is_recovery = arrival_count.pow(2) > self.fleet.list_operators().count();
             if is_recovery {
@@ -394,7 +395,7 @@ impl Planner {
                     job.is_short_of_operators
                         || matches!(job.stage, Stage::Admitted | Stage::Starved)
                 });
-            } else if arrival_count > 0 {
+            } else if arrival_count > 0 || has_paused_departure {
                 self.jobs.reselect_short_jobs();
             }
         }

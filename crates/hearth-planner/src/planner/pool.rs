@@ -83,6 +83,10 @@ impl Machine {
         self.offer.slot_count > 0 && !self.is_paused
     }
 
+    pub(super) fn meets(&self, requirements: &Requirements) -> bool {
+        self.offer.meets(requirements) && !requirements.excluded_machines.contains(&self.key)
+    }
+
     /// Whether `listed` says what an occupant does. Most listings do, and their jobs need not be read.
     pub(super) fn has_same_occupant(&self, listed: &ListedRun) -> bool {
         listed.result.is_none()
@@ -146,6 +150,8 @@ pub(super) struct Pool {
     pub machines: Vec<KeyIndex>,
     pub slot_count: u32,
     pub idle_slot_count: u32,
+    /// Whether the operator has a paused machine on the platform.
+    pub has_paused_machine: bool,
     /// The number of machines for which [`Machine::has_yielding_run`] holds.
     pub yielding_machine_count: u32,
     /// The sum of the slots' speeds.
@@ -204,7 +210,7 @@ impl Pool {
         self.machines
             .iter()
             .filter_map(|key| machines[key.0 as usize].as_ref())
-            .filter(|machine| machine.offer.meets(requirements))
+            .filter(|machine| machine.meets(requirements))
     }
 
     /// Returns the capable machines that are not in `failed_machines`. If none of them takes runs,

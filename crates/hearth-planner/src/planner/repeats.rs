@@ -35,11 +35,10 @@ impl Job {
         !fleet.is_online(operator)
             || self.find_run(operator).is_some_and(is_failing)
             || self.get_requirements(fleet, operator).is_some_and(|needs| {
-                let mut offers = fleet.list_machines(operator).map(|machine| &machine.offer);
-                !offers.any(|offer| {
-                    offer.is_accepting_runs
-                        && offer.platform == needs.platform
-                        && offer.meets(&needs)
+                !fleet.list_machines(operator).any(|machine| {
+                    machine.offer.is_accepting_runs
+                        && machine.offer.platform == needs.platform
+                        && machine.meets(&needs)
                 })
             })
     }

@@ -237,7 +237,12 @@ impl Reconciler<'_> {
             let listing = self.jobs.get_job(&listed.job).map(|job| {
                 job.find_run(operator).map_or(Listing::Changed, |run| {
                     // A machine that cannot publish its records keeps listing the attempts that timed out.
-                    if run.timeout_count > 0
+                    // A quota error has no backoff, so it can still be listed after a later attempt's.
+                    let is_quota_error = listed
+                        .result
+                        .as_ref()
+                        .is_some_and(RunResult::is_quota_error);
+                    if (run.timeout_count > 0 || is_quota_error)
                         && !run.is_attempt(listed)
                         && previous.finished_leases.contains(&listed.lease)
                     {
@@ -349,7 +354,20 @@ impl Reconciler<'_> {
             .is_started()
             .then(|| now.saturating_sub(run.times.leased_at));
         run.fail(now, self.fleet);
-        if !std::mem::take(&mut run.has_ticket) {
+        run.has_ticket = false;
+        // It says nothing about other machines, so it demotes no job, and only its repetition has a backoff.
+        if listed
+            .result
+            .as_ref()
+            .is_some_and(RunResult::is_quota_error)
+        {
+            let previous = job.failures.quota_error_times.insert((operator, key), now);
+            if previous.is_none() {
+                job.get_or_add_run(operator).reset(self.fleet);
+            }
+            return None;
+        }
+        if !has_ticket {
             return None;
         }
         let is_local_failure = matches!(listed.result, Some(RunResult::LocalInputFailed(_)));

@@ -118,7 +118,7 @@ fn describe_job(kind: WaitKind, job: &Job) -> String {
         ),
         (WaitKind::OverLimit, _) => format!(
             "the build exceeds the limits of {} operators, and waits for larger machines: {error}",
-            job.count_runs(|run| run.exceeded_limit.is_some())
+            job.count_runs(|run| job.is_over_limit(run))
         ),
         (WaitKind::HostErrors, _) => format!(
             "{} runs ended with host errors, and it is tried again: {error}",
@@ -247,15 +247,23 @@ impl Planner {
             self.fleet.get_pool(job.platform, id).is_some()
                 && self.get_selector().is_incapable(job, id)
         };
+        // After a quota error, its operator may have another machine.
+        let blocks_by_limit = |run: &Run| {
+            run.exceeded_limit.is_some() || (job.is_over_limit(run) && is_incapable(run.operator))
+        };
         let recovery_ms = job.failures.max_host_error_ms + RECOVERY_MARGIN_MS;
         let is_recovering = job.has_run(|run| {
             run.is_started() && run.times.leased_at + recovery_ms < self.next_review_at
         });
+        // Without a slot no job is admitted, so its last selection may be outdated.
+        let lacks_machines = fleet.slot_count == 0.0
+            && fleet.paused_operator_count < fleet.threshold.max(1)
+            && !job.has_run(Run::is_running);
         match job.stage {
             Stage::Drawing => WaitKind::Draw,
             _ if job.payload.oversized_bytes.is_some() => WaitKind::OverLimit,
             Stage::MissingInput => WaitKind::MissingInput,
-            _ if fleet.slot_count == 0.0 => WaitKind::TooFewOperators,
+            _ if lacks_machines => WaitKind::TooFewOperators,
             _ if job.failures.is_failing && !is_recovering => WaitKind::HostErrors,
             Stage::Waiting if has_quorum => WaitKind::Capacity,
             _ if has_quorum && job.is_stalled() => WaitKind::Overdue,
@@ -268,7 +276,7 @@ impl Planner {
             // A serial level that lacks capable machines is abandoned, which gives a verdict.
             _ if job.id.level == Level::Serial && run_count > 0 => WaitKind::Building,
             _ if job.escalation.abandon_at.is_some() => WaitKind::TooFewOperators,
-            _ if job.has_run(|run| run.exceeded_limit.is_some()) => WaitKind::OverLimit,
+            _ if job.has_run(blocks_by_limit) => WaitKind::OverLimit,
             _ if job.has_run(|run| matches!(run.get_state(), RunState::Backoff(_))) => {
                 WaitKind::Retrying
             }

@@ -131,6 +131,7 @@ pub(super) fn compute_requirements(task: &Task) -> Requirements {
         profiles: Vec::new(),
         resources: task.build.resources,
         exceeded_capacities: Vec::new(),
+        excluded_machines: Vec::new(),
     };
     for build in task
         .local_builds

@@ -115,3 +115,27 @@ fn host_errors_of_some_duties_block_no_other_and_are_retried() {
         assert_eq!(network.started_runs.len(), 0);
     }
 }
+
+#[test]
+fn a_duty_beyond_the_quota_of_its_subscriber_is_tried_once_an_hour() {
+    let mut network = Network::new(4, |index, _| match index {
+        0 => Script::with_ending(Ending::OverQuota),
+        _ => Script::QUICK,
+    });
+    network.publish("stable", [create_package("large", &[])]);
+    network.wait_for_status("stable", "large", Installable, 10_000);
+    network.started_runs.clear();
+    let subscription = Subscription {
+        operator: OperatorId(0),
+        sequence: 1,
+        channels: ["stable".parse().unwrap()].into(),
+    };
+    let events = network
+        .log
+        .append(Entry::Subscription(wrap_unsigned(subscription)));
+    network.deliver_events(events.unwrap());
+    for (duration_ms, expected_count) in [(600_000, 1), (3_600_000, 2)] {
+        network.advance(duration_ms);
+        assert_eq!(network.count_started("large"), expected_count);
+    }
+}

@@ -5,7 +5,7 @@ use hearth_core::Level;
 use hearth_planner::WaitKind;
 use hearth_state::PackageStatus::Installable;
 
-use crate::network::{Ending, GIB, Network, Script, create_package};
+use crate::network::{Ending, GIB, Network, Script, create_package, get_name};
 
 /// Twelve operators have a small builder. Three of them have a large one too, which is offline.
 fn create_network() -> Network {
@@ -137,6 +137,81 @@ fn exceeded_limits_exclude_no_capacity_on_which_a_run_has_succeeded() {
     });
     network.publish("stable", [create_package("program", &[])]);
     network.wait_for_status("stable", "program", Installable, 20_000);
+}
+
+/// `is_small` selects the builders on which the packages called `large-*` exceed the disk quota.
+fn create_quota_network(operators: &[u32], is_small: impl Fn(usize) -> bool + 'static) -> Network {
+    Network::with_builders(operators, move |index, task| match get_name(task) {
+        name if name.starts_with("bulk") => Script::with_build_ms(3_000),
+        name if name.starts_with("large") && is_small(index) => Script {
+            build_ms: 0,
+            ..Script::with_ending(Ending::OverQuota)
+        },
+        _ => Script::QUICK,
+    })
+}
+
+#[test]
+fn a_small_release_that_exceeds_most_quotas_waits_behind_no_rebuild() {
+    let fleets: [(Vec<u32>, fn(usize) -> bool); 3] = [
+        (Vec::from_iter(0..16), |index| index < 12),
+        (Vec::from_iter(0..40), |index| index % 5 > 0),
+        (Vec::from_iter((0..16).map(|index| index / 4)), |index| {
+            index % 4 < 3
+        }),
+    ];
+    for (operators, is_small) in fleets {
+        let mut network = create_quota_network(&operators, is_small);
+        let rebuild = (0..1_000).map(|index| create_package(&format!("bulk-{index}"), &[]));
+        network.publish("staging", rebuild);
+        network.advance(15_000);
+        let names = ["large-0", "large-1", "large-2"];
+        network.publish("stable", names.map(|name| create_package(name, &[])));
+        for _ in 0..30 {
+            network.advance(1_000);
+            for name in names {
+                let id = network.find_derivation("stable", name);
+                let reason = network.planner.get_wait_reason(&id);
+                let kind = reason.map(|reason| reason.kind);
+                assert!(
+                    !kind.is_some_and(WaitKind::is_unbuildable),
+                    "{kind:?} on {operators:?}"
+                );
+            }
+        }
+        for name in names {
+            assert_eq!(
+                network.get_status("stable", name),
+                Installable,
+                "{operators:?}"
+            );
+            assert!(network.count_started(name) <= operators.len());
+        }
+    }
+}
+
+#[test]
+fn a_build_over_every_quota_is_tried_on_each_machine_hourly_and_after_a_restart() {
+    let mut network = create_quota_network(&[0, 0, 1, 1, 2, 3, 4, 5], |_| true);
+    network.publish("stable", [create_package("large", &[])]);
+    for (duration_ms, expected_count) in [(10_000, 8), (600_000, 8), (3_600_000, 16)] {
+        network.advance(duration_ms);
+        assert_eq!(network.count_started("large"), expected_count);
+        let reason = network.get_reason("stable", "large");
+        assert_eq!(reason.kind, WaitKind::OverLimit);
+        assert!(
+            reason.text.contains("the limits of 6 operators"),
+            "{reason:?}"
+        );
+    }
+    network.choose_script = Box::new(|_, _| Script::QUICK);
+    for is_online in [false, true] {
+        for builder in &mut network.builders[4..] {
+            builder.is_online = is_online;
+        }
+        network.advance(10_000);
+    }
+    assert_eq!(network.get_status("stable", "large"), Installable);
 }
 
 #[test]

@@ -273,3 +273,53 @@ fn a_lost_run_returns_to_its_operator_instead_of_a_paused_one() {
     network.builders[0].is_online = true;
     network.wait_for_status("stable", "program", Installable, 310_000);
 }
+
+#[test]
+fn a_package_is_unbuildable_once_the_paused_machine_that_it_needs_has_left() {
+    let mut network = Network::new(4, |_, _| Script::QUICK);
+    network.builders[3].poll.capacity.memory_bytes = GIB;
+    network.builders[2].poll.is_accepting_runs = false;
+    let mut package = create_package("large", &[]);
+    package.metadata.resources.memory_bytes = 2 * GIB;
+    network.publish("stable", [package]);
+    network.advance(100_000);
+    assert_eq!(
+        network.get_reason("stable", "large").kind,
+        WaitKind::Capacity
+    );
+    network.builders[2].is_online = false;
+    network.advance(10_000);
+    assert_eq!(
+        network.get_reason("stable", "large").kind,
+        WaitKind::NoCapableMachine
+    );
+}
+
+#[test]
+fn a_paused_fleet_lacks_no_operators_until_they_leave() {
+    let mut network = Network::new(3, |_, _| Script::with_build_ms(100_000));
+    network.publish("stable", [create_package("long", &[])]);
+    network.advance(2_000);
+    for builder in &mut network.builders {
+        builder.poll.is_accepting_runs = false;
+    }
+    network.advance(40_000);
+    network.publish("staging", [create_package("waiting", &[])]);
+    network.advance(5_000);
+    let kind = network.get_reason("stable", "long").kind;
+    assert!(
+        matches!(kind, WaitKind::Building | WaitKind::Overdue),
+        "{kind:?}"
+    );
+    network.wait_for_status("stable", "long", Installable, 60_000);
+    assert_eq!(
+        network.get_reason("staging", "waiting").kind,
+        WaitKind::Capacity
+    );
+    network.builders[0].is_online = false;
+    network.advance(10_000);
+    assert_eq!(
+        network.get_reason("staging", "waiting").kind,
+        WaitKind::TooFewOperators
+    );
+}
