@@ -198,3 +198,45 @@ impl Builder {
         Ok(list.version)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hearth_io::{Borsh, CancellationToken, Listener};
+
+    use super::*;
+
+    /// An open bug: no cache signs its address, so a builder takes any one in its network's scope from a scheduler.
+    #[tokio::test]
+    #[should_panic(expected = "the builder lists an address that no cache announced")]
+    async fn a_scheduler_cannot_list_another_service_as_a_cache() {
+        let bind_listener = || Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        let (scheduler, other_service) = (bind_listener(), bind_listener());
+        let key = hearth_core::SecretKey::from_seed([2; 32]);
+        let list = CacheList {
+            version: 1,
+            reader_operator: OperatorId(0),
+            entries: vec![CacheEntry {
+                key: key.public_key(),
+                operator: OperatorId(1),
+                host: other_service.get_address().ip(),
+                port: other_service.get_address().port(),
+                access_key: AccessKey::derive_secret(&key),
+            }],
+        };
+        let builder = crate::builder::tests::create_builder(&scheduler.get_url(), None);
+        let send_list = axum::routing::post(move |_: axum::body::Bytes| async { Borsh(list) });
+        let router = axum::Router::new().route(CACHE_LIST_PATH, send_list);
+        tokio::spawn(scheduler.serve(router, CancellationToken::new()));
+        // On a stalled machine, a request can exceed `LIST_TIMEOUT`.
+        for _ in 0..10 {
+            if builder.fetch_cache_list(0).await.is_ok() {
+                break;
+            }
+        }
+        let cache_count = builder.count_listed_caches();
+        assert_eq!(
+            cache_count, 0,
+            "the builder lists an address that no cache announced"
+        );
+    }
+}

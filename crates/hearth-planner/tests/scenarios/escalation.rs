@@ -85,8 +85,27 @@ fn a_package_that_was_local_stays_so_after_four_differing_serial_runs() {
 
 #[test]
 fn two_false_serial_votes_do_not_keep_a_package_local() {
+    assert_acceptance_after_differing_serial_runs(2);
+}
+
+/// An open bug: journal/local-work.md.
+#[test]
+#[should_panic(expected = "left: NeedsLocalBuild")]
+fn three_false_serial_votes_do_not_keep_a_package_local() {
+    assert_acceptance_after_differing_serial_runs(3);
+}
+
+/// An open bug: journal/bugs/scheduler/probes_keep_package_local.md. If 70% of the serial runs agree,
+/// 8% of all builds start with four that differ.
+#[test]
+#[should_panic(expected = "left: NeedsLocalBuild")]
+fn four_differing_serial_runs_do_not_keep_an_unchanged_recipe_local() {
+    assert_acceptance_after_differing_serial_runs(4);
+}
+
+fn assert_acceptance_after_differing_serial_runs(differing_count: u32) {
     let mut network = create_network_with_local_library();
-    let_first_serial_runs_differ(&mut network, 2);
+    let_first_serial_runs_differ(&mut network, differing_count);
     network.publish("stable", create_release(2));
     network.wait_for_status("stable", "library", Installable, 10 * BUILD_MS);
 }
@@ -201,6 +220,18 @@ fn append_forged_records(network: &mut Network, channel: &str, name: &str, level
 
 #[test]
 fn colluders_who_vote_unasked_do_not_shorten_the_base_level() {
+    assert_acceptance_beside_colluders(&[Level::Base, Level::Serial]);
+}
+
+/// An open bug: journal/bugs/scheduler/probes_keep_package_local.md.
+#[test]
+#[should_panic(expected = "left: NeedsLocalBuild")]
+fn colluders_who_vote_only_at_the_serial_level_do_not_shorten_the_base_level() {
+    assert_acceptance_beside_colluders(&[Level::Serial]);
+}
+
+/// The first 12 runs of a package differ and the later ones agree, while colluders vote at `levels`.
+fn assert_acceptance_beside_colluders(levels: &[Level]) {
     let operators = Vec::from_iter(0..100);
     let mut network = Network::with_roster(&operators, &[1; 100], DrawPolicy::DEFAULT, |_, _| {
         create_script(0)
@@ -222,7 +253,7 @@ fn colluders_who_vote_unasked_do_not_shorten_the_base_level() {
     });
     network.publish("stable", [create_package("library", &[])]);
     network.advance(1_000);
-    for level in [Level::Base, Level::Serial] {
+    for &level in levels {
         append_forged_records(&mut network, "stable", "library", level);
     }
     network.wait_for_status("stable", "library", Installable, 20 * BUILD_MS);

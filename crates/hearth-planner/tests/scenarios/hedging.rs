@@ -44,6 +44,24 @@ fn hung_recipes_delay_no_other_release() {
     }
 }
 
+/// An open bug: seed 44464 in journal/bugs/scheduler/liveness_seeds_miss_bound.md.
+#[test]
+#[should_panic(expected = "a quick package waited")]
+fn a_quick_package_waits_for_no_reservation_of_a_hung_build() {
+    let mut network = create_network_with_hanging_builds(3);
+    network.publish("staging", [create_package("hung", &[])]);
+    for index in 0..200 {
+        let name = format!("quick-{index}");
+        network.publish("stable", [create_package(&name, &[])]);
+        let published_at = network.now;
+        while network.get_status("stable", &name) != Installable {
+            let wait_ms = network.now - published_at;
+            assert!(wait_ms < 40_000, "a quick package waited {wait_ms} ms");
+            network.advance(500);
+        }
+    }
+}
+
 #[test]
 fn a_hung_recipe_does_not_block_its_own_release_for_ever() {
     let mut network = create_network_with_hanging_builds(3);

@@ -271,29 +271,35 @@ fn an_action_without_enough_machines_gets_a_verdict_within_a_bound() {
     assert_eq!(open_count, 0, "the action has no verdict after 30 days");
 }
 
+/// Returns a network 120 s after a release whose applications need local libraries with recipes of 60 kB.
+fn create_network_with_large_recipes(library_count: usize, application_count: usize) -> Network {
+    let mut network = Network::with_builders(&[0, 1, 2], |index, task| {
+        let is_library = crate::network::get_name(task).starts_with("library");
+        Script::with_ending(Ending::Output(index as u64 * u64::from(is_library)))
+    });
+    for builder in &mut network.builders {
+        builder.poll.slot_count = 200;
+    }
+    let names = Vec::from_iter((0..library_count).map(|index| format!("library-{index}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    let libraries = names.iter().map(|name| {
+        let mut package = create_package(name, &[]);
+        let recipe = std::sync::Arc::make_mut(&mut package.recipe);
+        recipe.version = "1".repeat(60_000);
+        recipe.skips_serial = true;
+        package
+    });
+    let applications =
+        (0..application_count).map(|index| create_package(&format!("application-{index}"), &names));
+    network.publish("stable", libraries.chain(applications));
+    network.advance(120_000);
+    network
+}
+
 #[test]
 fn large_recipes_of_local_inputs_give_no_response_that_a_builder_refuses() {
     for (library_count, application_count) in [(35, 40), (1_120, 1)] {
-        let mut network = Network::with_builders(&[0, 1, 2], |index, task| {
-            let is_library = crate::network::get_name(task).starts_with("library");
-            Script::with_ending(Ending::Output(index as u64 * u64::from(is_library)))
-        });
-        for builder in &mut network.builders {
-            builder.poll.slot_count = 200;
-        }
-        let names = Vec::from_iter((0..library_count).map(|index| format!("library-{index}")));
-        let names = Vec::from_iter(names.iter().map(String::as_str));
-        let libraries = names.iter().map(|name| {
-            let mut package = create_package(name, &[]);
-            let recipe = std::sync::Arc::make_mut(&mut package.recipe);
-            recipe.version = "1".repeat(60_000);
-            recipe.skips_serial = true;
-            package
-        });
-        let applications = (0..application_count)
-            .map(|index| create_package(&format!("application-{index}"), &names));
-        network.publish("stable", libraries.chain(applications));
-        network.advance(120_000);
+        let network = create_network_with_large_recipes(library_count, application_count);
         if application_count == 1 {
             let reason = network.get_reason("stable", "application-0");
             assert!(
@@ -304,4 +310,12 @@ fn large_recipes_of_local_inputs_give_no_response_that_a_builder_refuses() {
             assert!(network.count_started("application-39") >= 3);
         }
     }
+}
+
+/// An expected failure: a task must fit in one response to a poll.
+#[test]
+#[should_panic(expected = "no run of the application has started")]
+fn an_action_whose_task_exceeds_one_response_is_built() {
+    let run_count = create_network_with_large_recipes(1_120, 1).count_started("application-0");
+    assert!(run_count > 0, "no run of the application has started");
 }
