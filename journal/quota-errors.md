@@ -18,5 +18,8 @@ cannot hold a job, but it counts toward no demotion.
 The first version kept the operator's backoff. With three small machines of four at each operator, every operator was in its backoff at once,
 and the package showed as `unbuildable` meanwhile. Now only a machine's repeated error has a backoff.
 
+It also missed a restart with a larger quota and the same offer, which takes less than the 2.5 s after which a machine is offline
+(`builder/raised_quota_builds_package`). So a machine with a quota error counts as new if a poll without runs follows a closed connection.
+
 **Cost.** A package that fits nowhere is tried on every machine, and not on about five, before it is `unbuildable`, and again each hour.
 A refusal of inputs downloads nothing, unless only their disk blocks exceed the quota. One of root layers follows their build.

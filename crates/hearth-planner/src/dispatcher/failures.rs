@@ -23,6 +23,7 @@ pub(super) struct Failures {
     jobs: HashMap<JobId, (Millis, usize, bool)>,
     penalized_until: Millis,
     last_success_at: Millis,
+    pub has_quota_error: bool,
 }
 
 impl Failures {
@@ -35,6 +36,7 @@ impl Failures {
     pub(super) fn record_quota_error(&mut self, now: Millis, job: JobId) {
         let count = self.count_errors(now, &job) + EXCLUSION_DURATIONS_MS.len();
         self.insert_entry(job, (now, count, true));
+        self.has_quota_error = true;
     }
 
     /// `max_error_count` is the most errors of `job` on a machine of this operator. The latest timeout

@@ -53,6 +53,8 @@ pub(super) struct Machine {
     /// Those of the latest poll.
     pub finished_runs: Vec<ListedRun>,
     pub has_held_poll: bool,
+    /// Whether the connection of its latest poll closed before the answer.
+    pub is_disconnected: bool,
     /// When to answer the held poll or, without one, when the machine is offline.
     pub deadline: Millis,
     /// Whether the next poll is answered at once.
@@ -112,6 +114,7 @@ impl Machine {
 
     pub(super) fn hold_poll(&mut self, now: Millis) {
         self.has_held_poll = true;
+        self.is_disconnected = false;
         self.deadline = now + POLL_WAIT_MS;
     }
 

@@ -143,6 +143,17 @@ impl Dispatcher {
             return false;
         }
         self.now = now;
+        // A builder may restart with a larger quota and the same offer, too soon to have been offline.
+        if let Some(machine) = self.machines.get(&key)
+            && machine.is_disconnected
+            && machine.failures.has_quota_error
+            && poll.active_runs.is_empty()
+            && poll.finished_runs.is_empty()
+        {
+            self.offline_reports
+                .push(Report::Offline(key, machine.version));
+            self.remove_machine(key);
+        }
         let offer = Arc::new(Offer {
             platform: poll.platform.clone(),
             profiles: poll
@@ -165,6 +176,7 @@ impl Dispatcher {
             leases: Vec::new(),
             finished_runs: Vec::new(),
             has_held_poll: false,
+            is_disconnected: false,
             deadline: now,
             has_news: false,
         });
@@ -193,6 +205,7 @@ impl Dispatcher {
             .filter(|machine| machine.has_held_poll)
         {
             machine.release_poll(now);
+            machine.is_disconnected = true;
             if let Some(state) = self.operators.get_mut(&machine.operator) {
                 state.idle_machines.remove(&machine.get_sort_key(key));
             }

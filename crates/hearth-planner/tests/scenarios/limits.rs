@@ -1,7 +1,7 @@
 //! Builds that need more than machines have.
 
 use hearth_api::scheduler::{FinishedRun, LeaseId, RunResult};
-use hearth_core::Level;
+use hearth_core::{KeyIndex, Level};
 use hearth_planner::WaitKind;
 use hearth_state::PackageStatus::Installable;
 
@@ -205,13 +205,11 @@ fn a_build_over_every_quota_is_tried_on_each_machine_hourly_and_after_a_restart(
         );
     }
     network.choose_script = Box::new(|_, _| Script::QUICK);
-    for is_online in [false, true] {
-        for builder in &mut network.builders[4..] {
-            builder.is_online = is_online;
-        }
-        network.advance(10_000);
+    // These restart within one tick, with unchanged offers.
+    for key in (4..8).map(KeyIndex) {
+        network.dispatcher.handle_disconnect(network.now, key);
     }
-    assert_eq!(network.get_status("stable", "large"), Installable);
+    network.wait_for_status("stable", "large", Installable, 10_000);
 }
 
 #[test]
