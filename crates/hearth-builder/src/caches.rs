@@ -210,7 +210,8 @@ mod tests {
     #[should_panic(expected = "the builder lists an address that no cache announced")]
     async fn a_scheduler_cannot_list_another_service_as_a_cache() {
         let bind_listener = || Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
-        let (scheduler, other_service) = (bind_listener(), bind_listener());
+        let scheduler = bind_listener();
+        let other_service = bind_listener();
         let key = hearth_core::SecretKey::from_seed([2; 32]);
         let list = CacheList {
             version: 1,

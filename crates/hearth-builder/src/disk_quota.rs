@@ -155,7 +155,8 @@ impl InputQuota {
         };
         drop(waiter);
         if cache.get_total_size() > self.max_bytes {
-            let (cache, max_bytes) = (cache.clone(), self.max_bytes);
+            let cache = cache.clone();
+            let max_bytes = self.max_bytes;
             run_blocking(move || cache.shrink_cache(&|_| max_bytes)).await?;
         }
         Ok(grant)

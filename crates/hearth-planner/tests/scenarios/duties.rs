@@ -40,6 +40,18 @@ fn list_levels_after_return(network: &mut Network) -> Vec<Level> {
     levels
 }
 
+fn subscribe_first_operator(network: &mut Network) {
+    let subscription = Subscription {
+        operator: OperatorId(0),
+        sequence: 1,
+        channels: ["stable".parse().unwrap()].into(),
+    };
+    let events = network
+        .log
+        .append(Entry::Subscription(wrap_unsigned(subscription)));
+    network.deliver_events(events.unwrap());
+}
+
 #[test]
 fn a_duty_outlasts_the_absence_of_the_capable_builder() {
     for has_small_builder in [false, true] {
@@ -82,15 +94,7 @@ fn host_errors_of_some_duties_block_no_other_and_are_retried() {
             0 if get_name(task).starts_with("large") => Script::with_ending(Ending::HostError),
             _ => Script::QUICK,
         });
-        let subscription = Subscription {
-            operator: OperatorId(0),
-            sequence: 1,
-            channels: ["stable".parse().unwrap()].into(),
-        };
-        let events = network
-            .log
-            .append(Entry::Subscription(wrap_unsigned(subscription)));
-        network.deliver_events(events.unwrap());
+        subscribe_first_operator(&mut network);
         let mut packages = Vec::from_iter(
             (0..failing_count).map(|index| create_package(&format!("large-{index}"), &[])),
         );
@@ -125,15 +129,7 @@ fn a_duty_beyond_the_quota_of_its_subscriber_is_tried_once_an_hour() {
     network.publish("stable", [create_package("large", &[])]);
     network.wait_for_status("stable", "large", Installable, 10_000);
     network.started_runs.clear();
-    let subscription = Subscription {
-        operator: OperatorId(0),
-        sequence: 1,
-        channels: ["stable".parse().unwrap()].into(),
-    };
-    let events = network
-        .log
-        .append(Entry::Subscription(wrap_unsigned(subscription)));
-    network.deliver_events(events.unwrap());
+    subscribe_first_operator(&mut network);
     for (duration_ms, expected_count) in [(600_000, 1), (3_600_000, 2)] {
         network.advance(duration_ms);
         assert_eq!(network.count_started("large"), expected_count);

@@ -153,7 +153,8 @@ fn create_quota_network(operators: &[u32], is_small: impl Fn(usize) -> bool + 's
 
 #[test]
 fn a_small_release_that_exceeds_most_quotas_waits_behind_no_rebuild() {
-    let fleets: [(Vec<u32>, fn(usize) -> bool); 3] = [
+    type IsSmall = fn(usize) -> bool;
+    let fleets: [(Vec<u32>, IsSmall); 3] = [
         (Vec::from_iter(0..16), |index| index < 12),
         (Vec::from_iter(0..40), |index| index % 5 > 0),
         (Vec::from_iter((0..16).map(|index| index / 4)), |index| {
