@@ -52,7 +52,7 @@ One of the 413 crates is newly refused, for two zstd fixtures that cannot be dec
 
 - The same module decodes base32, hexadecimal and decimal rows, and escape sequences. Its results are guesses, so a decoder's error refuses nothing.
 - It works on a buffer that grows while rows continue, since a first line is known only from later ones. The buffer has 32 MiB at most, so a key at the end of a larger compressed value is missed.
-- Still missed: lines of varying width with letters between them, base85, dumps of little-endian words or of compressed data with `*` for repeated lines, and keys other than Hearth's in ELF files.
+- Still missed: lines of varying width with letters between them, dumps of compressed data with `*` for repeated lines, and keys other than Hearth's in ELF files.
 
 **Cost.** CPU seconds of `hearth build` up to its refusal, three alternating runs on a loaded machine.
 
@@ -63,3 +63,32 @@ One of the 413 crates is newly refused, for two zstd fixtures that cannot be dec
 
 The first version ran the pattern for numbers over all text, and took 2.4 times as long as before on the crates. It now runs only on long ranges of such characters.
 In those crates, 11 more files are refused. All are in three cryptographic libraries, of which one was not refused before.
+
+## Dumps and base85
+
+**Problem.** A dump was one more kind of row, known by an offset at the start of a line. Any prefix, a wider line or little-endian words hid the key. Base85 was not decoded.
+
+- **Dumps** are now read apart from other rows, so neither can take the other's digits. Lines join if their offsets have one width and increase, which also skips the column of characters.
+  The words are decoded in each radix and byte order that their width allows.
+- **Base85** has almost every printable character, so source code looks like it. Searching only for the encoded prefix of a Hearth key would be free, but would miss PEM, DER and Git's compressed patches.
+  Instead, lines of one width are decoded in three alphabets and five alignments if some of their digits are as varied as random ones.
+- Random keys in 48 forms from real encoders showed four more gaps, which are closed: `hexdump -x`, Ascii85's terminator, a last row of fewer than 8 bytes, and `%41` inside a bytes literal.
+  The last version missed none of 1,000 keys for each of 3 kinds of key in each form of base85 or literal, nor any of 12 for each other pair.
+
+| Filter for base85 | CPU seconds on the crates, 5.0 before |
+|---|---|
+| distinct digits, in each alphabet | 10.5 |
+| also short runs of one case, tested once for each 64 KiB | 9.3 |
+| tested once for each column, before the alphabets | 8.0 |
+| **also without the short words into which another alphabet splits a line** | 7.5 |
+
+**Cost.** CPU seconds of `hearth build` up to its refusal, on a loaded machine. The crates had three alternating runs, and the others one. The `/usr` rows lack the last filter.
+
+| Tree | Before | After | Refused files before | After |
+|---|---|---|---|---|
+| unpacked crates, 592 MB | 4.4 to 5.3 | 6.9 to 8.4 | 82 | 82 |
+| `/usr/share`, 833 MB | 14.9 | 19.3 | 22 | 22 |
+| `/usr/local`, 201 MB | 3.4 | 5.0 | 0 | 0 |
+| `/usr/include`, 129 MB | 1.5 | 2.4 | 0 | 0 |
+| shared libraries | 5.8 | 6.3 | 1 | 1 |
+| 13 MB of Z85 | 0.1 | 2.6 | 0 | 0 |

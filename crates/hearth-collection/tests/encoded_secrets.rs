@@ -245,13 +245,13 @@ fn check_stack(seed: u64) -> Vec<String> {
     failures
 }
 
-#[test]
-fn key_is_refused_whenever_standard_tools_recover_it() {
+/// Runs `check_seed` in parallel for each seed below `seed_count`.
+fn assert_no_failures(seed_count: u64, check_seed: fn(u64) -> Vec<String>) {
     const THREAD_COUNT: usize = 6;
     let failures = std::thread::scope(|scope| {
         let threads = Vec::from_iter((0..THREAD_COUNT as u64).map(|first_seed| {
-            let seeds = (first_seed..SEED_COUNT).step_by(THREAD_COUNT);
-            scope.spawn(|| Vec::from_iter(seeds.flat_map(check_stack)))
+            let seeds = (first_seed..seed_count).step_by(THREAD_COUNT);
+            scope.spawn(move || Vec::from_iter(seeds.flat_map(check_seed)))
         }));
         Vec::from_iter(
             threads
@@ -260,6 +260,11 @@ fn key_is_refused_whenever_standard_tools_recover_it() {
         )
     });
     assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn key_is_refused_whenever_standard_tools_recover_it() {
+    assert_no_failures(SEED_COUNT, check_stack);
 }
 
 /// Shell commands that print the file `input` in rows.
@@ -282,34 +287,53 @@ const TRANSCRIPTIONS: &[&str] = &[
     "od -v -A n -t x1 input | sed -E 's/ /\\\\x/g; s/.*/\"&\"/'",
     "od -v -A n -t u1 input | sed -E 's/[0-9]+/&,/g'",
     "python3 -c 'print(open(\"input\", \"rb\").read())'",
+    "od -v -A x -t x1z input",
+    "od -v -A x -t x1z -w32 input | sed 's/^/# /'",
+    "od -v -A x -t x4 input | cat -n",
+    "od -v -x input | sed 's/^/+/'",
+    "od -v input",
+    "od -v -A n -t x1z input",
+    "od -v -b input",
+    r#"od -v -A x -t x2z --endian=big input | sed 's/ /: /; s/^/log("0x/'"#,
+    r#"python3 -c 'print({"name": "x", "separator": b"\0", "key": open("input", "rb").read()})'"#,
+    r#"python3 -c 'import base64; print(base64.b85encode(open("input", "rb").read()))'"#,
+    r#"python3 -c 'import base64; print(base64.b85encode(open("input", "rb").read()).decode())' | fold -w $((N % 60 + 20)) | sed 's/.*/  "&"/'"#,
+    r#"python3 -c 'import base64; print(base64.a85encode(open("input", "rb").read(), adobe=True, wrapcol=72).decode())'"#,
+    r#"python3 -c 'import base64; print(base64.a85encode(open("input", "rb").read()))'"#,
+    "truncate -s %4 input; printf PRIVATE_KEY=; basenc --z85 -w $((N % 2 * 76)) input",
+    "echo 'input binary' >.gitattributes; git init -q; git add input; git diff --cached --binary",
 ];
+
+/// Returns a description of each wrong result for the script at `index` of [`TRANSCRIPTIONS`].
+fn check_transcription(index: u64) -> Vec<String> {
+    let script = TRANSCRIPTIONS[index as usize];
+    let mut failures = Vec::new();
+    let random = &mut StdRng::seed_from_u64(index);
+    for compressor in ["cat", "cat", "gzip -n", "gzip -n"] {
+        let layer = Layer {
+            encoding: &ENCODINGS[0],
+            number: random.random(),
+            other: Vec::new(),
+        };
+        let script = format!("{compressor} <input >other; mv other input; {script}");
+        let load_encoded = |bytes: &[u8]| load_source(&layer.run_script(&script, bytes));
+        let (_, file) = create_key_file(random);
+        if !load_encoded(&file).is_err_and(|error| error.contains("private")) {
+            failures.push(format!("published {} bytes of {script}", file.len()));
+        }
+        // An archive in some of these forms looks damaged to the collector of runs.
+        if compressor == "cat"
+            && let Err(error) = load_encoded(&create_random_bytes(random, 9_000))
+        {
+            failures.push(format!("refused {script} without a key: {error}"));
+        }
+    }
+    failures
+}
 
 #[test]
 fn key_is_refused_in_any_transcription() {
-    let mut failures = Vec::new();
-    for (index, script) in TRANSCRIPTIONS.iter().enumerate() {
-        let random = &mut StdRng::seed_from_u64(index as u64);
-        for compressor in ["cat", "cat", "gzip -n", "gzip -n"] {
-            let layer = Layer {
-                encoding: &ENCODINGS[0],
-                number: random.random(),
-                other: Vec::new(),
-            };
-            let script = format!("{compressor} <input >other; mv other input; {script}");
-            let load_encoded = |bytes: &[u8]| load_source(&layer.run_script(&script, bytes));
-            let (_, file) = create_key_file(random);
-            if !load_encoded(&file).is_err_and(|error| error.contains("private")) {
-                failures.push(format!("published {} bytes of {script}", file.len()));
-            }
-            // An archive in some of these forms looks damaged to the collector of runs.
-            if compressor == "cat"
-                && let Err(error) = load_encoded(&create_random_bytes(random, 9_000))
-            {
-                failures.push(format!("refused {script} without a key: {error}"));
-            }
-        }
-    }
-    assert!(failures.is_empty(), "{failures:#?}");
+    assert_no_failures(TRANSCRIPTIONS.len() as u64, check_transcription);
 }
 
 #[test]
@@ -346,5 +370,43 @@ fn binary_key_is_refused_after_any_word_and_separator() {
                 "{text:?}"
             );
         }
+    }
+}
+
+#[test]
+fn hearth_key_is_refused_in_several_literals() {
+    let digits = "0123456789abcdef".repeat(2);
+    for separator in ["\n", "'\n b'", "\" +\r\n  \"", "\\\n", "\n# "] {
+        let text = format!("hearth-secret-key-v1:{digits}{separator}{digits}\n");
+        let result = load_source(text.as_bytes());
+        assert!(
+            result.is_err_and(|error| error.contains("private")),
+            "{text:?}"
+        );
+    }
+}
+
+#[test]
+fn key_is_refused_with_short_last_row_or_percent_sign() {
+    let digits = hex::encode(format!("hearth-secret-key-v1:{}\n", "3a".repeat(32)));
+    let rows = digits.as_bytes().chunks(32);
+    let rows = rows.flat_map(|row| [b"'", row, b"'\n"]).flatten().copied();
+    let header = r#"0.\x02\x01\x000\x05\x06\x03+ep\x04"\x04 "#;
+    let literal = format!("b'{header}%41{}'", r"\x80".repeat(29));
+    for text in [rows.collect(), literal.into_bytes()] {
+        assert!(load_source(&text).is_err_and(|error| error.contains("private")));
+    }
+}
+
+#[test]
+fn key_header_without_secret_is_accepted() {
+    let header = r#"header = b'0.\x02\x01\x000\x05\x06\x03+en\x04"\x04 '"#;
+    let comment = r"# The last bytes are \x04\x20, which start an OCTET STRING of length 32.";
+    for lines in [[comment, header, ""], [header, comment, ""], [header; 3]] {
+        assert_eq!(
+            load_source(lines.join("\n").as_bytes()),
+            Ok(()),
+            "{lines:?}"
+        );
     }
 }

@@ -1,5 +1,5 @@
 #!/bin/bash
-# CI: skipped, its result under load is not known
+# CI: required
 # Promise: U14; docs/sources.md, "Secrets": a source is refused for a file that holds or starts with a private key.
 # Trigger: a source has the output of `sha512sum` for three files. The second digest, whose start is no start of a file, passes the test for
 #   an OpenPGP packet, as about one in 1.5 million digests does.

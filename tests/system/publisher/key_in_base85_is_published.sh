@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: U15 (a Hearth key is never published).
 # Trigger: a file holds the publisher's key in base85.
 # Expected: `publish` refuses the source.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# CI: skipped, its result under load is not known
+# CI: skipped, it needs xxd, and `key_is_refused_in_any_transcription` covers it
 # Promise: U14, U15; docs/sources.md: a Hearth key is never published, also not "as the output of `xxd`".
 # Trigger: a file has the output of `xxd` for the publisher's key as a comment. VARIANT=wide uses `xxd -c 32` without the comment marks.
 # Expected: `publish` refuses the source.

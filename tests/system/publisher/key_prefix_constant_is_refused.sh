@@ -1,5 +1,5 @@
 #!/bin/bash
-# CI: skipped, its result under load is not known
+# CI: required
 # Promise: U14; docs/sources.md, "Secrets": a source is refused for a file that holds or starts with a private key.
 # Trigger: a Python file has the fixed 16-byte header of a PKCS #8 structure in a bytes literal, and no key. Another line nearby has an
 #   escape sequence. backend.py of cryptography 38 has these lines.

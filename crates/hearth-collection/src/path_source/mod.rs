@@ -4,8 +4,10 @@
 //! match `exclude`. Every other rule only refuses, so equal files and recipes give equal blobs.
 
 mod base64_runs;
+mod base85;
 mod binary_keys;
 mod containers;
+mod dumps;
 mod findings;
 mod gitignore;
 mod input;

@@ -16,6 +16,7 @@ use regex::bytes::Regex;
 use tempfile::SpooledTempFile;
 
 use super::base64_runs::{RunCollector, RunStart};
+use super::binary_keys::lacks_key_material;
 use super::containers::{
     Compression, Decompressor, TAR_BLOCK_BYTES, ZIP_SIGNATURE, ZipHeader, find_embedded_containers,
     find_unsupported_format, has_container_name, is_tar_header, is_zlib_header,
@@ -97,7 +98,7 @@ impl Search<'_> {
         if let Some(name) = find_unsupported_format(path, bytes) {
             self.secrets.archive_error = Some(format!("the format {name} is not supported"));
         }
-        self.secrets.scan_first_bytes(bytes);
+        self.scan_first_bytes(bytes);
         let has_container = if bytes.starts_with(b"\x7fELF") {
             self.scan_elf_file(path, input)?
         } else {
@@ -110,6 +111,13 @@ impl Search<'_> {
                 .get_or_insert_with(|| message.to_owned());
         }
         Ok(())
+    }
+
+    /// A transcription may start with a program's constant or with a random digest, so it needs a stricter test.
+    fn scan_first_bytes(&mut self, bytes: &[u8]) {
+        if self.transcription_depth == 0 || !lacks_key_material(bytes) {
+            self.secrets.scan_first_bytes(bytes);
+        }
     }
 
     /// Nobody can read the rest of a truncated stream.
@@ -290,8 +298,7 @@ impl Search<'_> {
         for transcription in transcriptions {
             for start in transcription.value_starts {
                 let bytes = &transcription.bytes[start..];
-                self.secrets
-                    .scan_first_bytes(&bytes[..bytes.len().min(CHUNK_BYTES)]);
+                self.scan_first_bytes(&bytes[..bytes.len().min(CHUNK_BYTES)]);
             }
             self.scan_member(b"", &mut &transcription.bytes[..])?;
         }

@@ -61,6 +61,12 @@ static KEY_LINE_OR_URL: LazyLock<Regex> = LazyLock::new(|| {
 });
 static AGE_KEY: LazyLock<Regex> =
     LazyLock::new(|| Regex::new("AGE-SECRET-KEY-1([0-9A-Z]{58})").expect("the pattern is valid"));
+/// A Hearth key that continues over several lines or string literals. It may lack its last
+/// digits, because a transcription omits a short last row.
+static WRAPPED_HEARTH_KEY: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r#"(?-u)hearth-secret-key-v1:(?:(?:[\s"'#*+,/>\\-]|\\[nr])*[0-9A-Fa-f]){56}"#)
+        .expect("the pattern is valid")
+});
 /// The extended format of gpg-agent's `private-keys-v1.d`.
 static AGENT_KEY: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?m-u)^Key: \((protected-)?private-key\s+\(").expect("the pattern is valid")
@@ -147,6 +153,7 @@ impl FileSecrets {
         let is_netrc = path
             .file_name()
             .is_some_and(|name| name == ".netrc" || name == "_netrc");
+        self.has_hearth_key |= WRAPPED_HEARTH_KEY.is_match(text);
         self.has_password |= is_netrc && NETRC_PASSWORD.is_match(text);
         self.has_version_control_data |= is_patch && patches_version_control_data(text);
         self.has_other_key |=

@@ -1,5 +1,5 @@
 //! Decodes bytes that a text spells out in rows, whatever separates the rows: base64, base32,
-//! hexadecimal, lists of decimal numbers, and escape sequences.
+//! base85, hexadecimal, dumps, lists of decimal numbers, and escape sequences.
 //!
 //! Each result is a guess, since other text can look the same.
 
@@ -12,11 +12,12 @@ use regex::bytes::{Captures, Match, Regex};
 
 use super::base64_runs::{IS_DIGIT, add_bytes};
 use super::secrets::consists_of_words;
+use super::{base85, dumps};
 
 /// The length of the shortest key.
-const MIN_KEY_BYTES: usize = 48;
+pub(super) const MIN_KEY_BYTES: usize = 48;
 /// The most text between two rows of one value.
-const MAX_SEPARATOR_BYTES: usize = 256;
+pub(super) const MAX_SEPARATOR_BYTES: usize = 256;
 /// The fewest digits in each line of base64 or base32 but the first and the last.
 const MIN_LINE_WIDTH: usize = 16;
 /// A longer sequence of rows is decoded in parts.
@@ -24,11 +25,10 @@ const MAX_BUFFER_BYTES: usize = 32 << 20;
 /// A value that continues has a row in so many bytes at the end of the buffer.
 const TAIL_BYTES: usize = 4 * MAX_SEPARATOR_BYTES;
 
-/// The data of a line of `xxd`, `hexdump -C` or `od -t x1`, a row of hexadecimal bytes, or one of decimal bytes.
+/// A row of hexadecimal bytes, or one of decimal bytes.
 static NUMBER_ROW: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r"(?mx-u)
-        ^H{6,8}:?(?:(?:\x20{1,2}HH\b){1,16}|(?:\x20HHHH\b){1,8}(?:\x20HH\b)?)
-        | \b(?:(?:0[xX])?HH[\s,:]*){8,}
+    let pattern = r"(?x-u)
+        \b(?:(?:0[xX])?HH[\s,:]*){8,}
         | \b(?:[0-9]{1,3}\s*,\s*){8,}[0-9]{0,3}";
     Regex::new(&pattern.replace('H', "[0-9A-Fa-f]")).expect("the pattern is valid")
 });
@@ -66,8 +66,12 @@ impl TranscriptionCollector {
 
 fn has_row(text: &[u8]) -> bool {
     find_long_words(text, is_digit).next().is_some()
-        || find_number_rows(text).next().is_some()
+        || find_number_rows(text, &list_number_ranges(text))
+            .next()
+            .is_some()
         || NUMERIC_ESCAPE.is_match(text)
+        || dumps::has_line(text)
+        || base85::has_line(text)
 }
 
 fn decode_text(text: &[u8]) -> Vec<Transcription> {
@@ -76,13 +80,19 @@ fn decode_text(text: &[u8]) -> Vec<Transcription> {
     if text.len() < MIN_KEY_BYTES || !text.chunks_exact(MIN_LINE_WIDTH).any(is_text) {
         return Vec::new();
     }
-    let number_rows = find_number_rows(text);
+    let number_ranges = list_number_ranges(text);
+    // `od -t x1z` prints each row again as characters.
+    let number_rows = find_number_rows(text, &number_ranges).filter(|row| {
+        !text[..row.start()].ends_with(b"  >") || !text[row.end()..].starts_with(b"<")
+    });
     let mut transcriptions =
         join_rows(number_rows.map(|row| (row.range(), decode_numbers(row.as_bytes()))));
     transcriptions.extend(join_rows(find_escaped_rows(text)));
-    for lines in list_columns(text) {
+    for lines in list_columns(find_long_words(text, is_digit)) {
         transcriptions.extend(decode_column(text, &lines));
     }
+    transcriptions.extend(dumps::decode_text(text, &number_ranges));
+    transcriptions.extend(base85::decode_text(text));
     transcriptions.retain(|transcription| transcription.bytes.len() >= MIN_KEY_BYTES);
     transcriptions
 }
@@ -111,15 +121,9 @@ fn parse_byte(digits: &[u8], radix: u32) -> Option<u8> {
     u8::from_str_radix(str::from_utf8(digits).ok()?, radix).ok()
 }
 
-fn split_words(row: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(super) fn split_words(row: &[u8]) -> impl Iterator<Item = &[u8]> {
     let words = row.split(|byte| !byte.is_ascii_alphanumeric());
     words.filter(|word| !word.is_empty())
-}
-
-/// Whether `row` is the line of a dump.
-fn has_offset(row: &[u8]) -> bool {
-    let mut lengths = split_words(row).map(<[u8]>::len);
-    matches!((lengths.next(), lengths.next()), (Some(6..=8), Some(..=4)))
 }
 
 /// `row` is a match of [`NUMBER_ROW`].
@@ -129,8 +133,7 @@ fn decode_numbers(row: &[u8]) -> Vec<u8> {
     {
         return bytes;
     }
-    let pairs = split_words(row).skip(has_offset(row).into());
-    let pairs = pairs.flat_map(|word| word.chunks_exact(2));
+    let pairs = split_words(row).flat_map(|word| word.chunks_exact(2));
     pairs.filter_map(|pair| parse_byte(pair, 16)).collect()
 }
 
@@ -138,6 +141,9 @@ fn decode_numbers(row: &[u8]) -> Vec<u8> {
 fn find_escaped_rows(text: &[u8]) -> impl Iterator<Item = (Range<usize>, Vec<u8>)> {
     static ESCAPE: LazyLock<Regex> = LazyLock::new(|| {
         Regex::new(&format!(r"(?-u){NUMERIC_ESCAPE_PATTERN}|\\(.)")).expect("the pattern is valid")
+    });
+    static STRING_LITERAL: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r#"(?-u)"(?:[^"\\]|\\.)*"?|'(?:[^'\\]|\\.)*'?"#).expect("the pattern is valid")
     });
     let decode_escape = |captures: &Captures| match [1, 2, 3].map(|index| captures.get(index)) {
         [Some(digits), ..] => Vec::from_iter(parse_byte(digits.as_bytes(), 16)),
@@ -149,22 +155,39 @@ fn find_escaped_rows(text: &[u8]) -> impl Iterator<Item = (Range<usize>, Vec<u8>
             byte => vec![byte],
         },
     };
+    let mut start = 0;
     let mut line_end = 0;
     std::iter::from_fn(move || {
-        let index = NUMERIC_ESCAPE.find_at(text, line_end)?.start();
-        let is_boundary = |byte: &u8| !(b' '..=b'~').contains(byte);
-        let line_start = text[..index].iter().rposition(is_boundary);
-        let line_start = line_start.map_or(0, |index| index + 1);
-        let length = text[index..].iter().position(is_boundary);
-        line_end = length.map_or(text.len(), |length| index + length);
-        let range = match memchr::memchr2(b'"', b'\'', &text[line_start..index]) {
-            Some(offset) => {
-                let length = memchr::memrchr(text[line_start + offset], &text[index..line_end]);
-                line_start + offset + 1..length.map_or(line_end, |length| index + length)
+        let index = NUMERIC_ESCAPE.find_at(text, start)?.start();
+        if index >= line_end {
+            let is_boundary = |byte: &u8| !(b' '..=b'~').contains(byte);
+            let line_start = text[..index].iter().rposition(is_boundary);
+            start = line_start.map_or(0, |index| index + 1);
+            let length = text[index..].iter().position(is_boundary);
+            line_end = length.map_or(text.len(), |length| index + length);
+        }
+        let literals = STRING_LITERAL.find_iter(&text[start..line_end]);
+        let literal = literals
+            .map(|literal| start + literal.start()..start + literal.end())
+            .find(|literal| literal.end > index)
+            .filter(|literal| literal.start < index);
+        let range = match literal {
+            Some(literal) => {
+                start = literal.end;
+                let is_closed = text[literal.end - 1] == text[literal.start];
+                literal.start + 1..literal.end - usize::from(is_closed)
             }
-            None => line_start..line_end,
+            None => std::mem::replace(&mut start, line_end)..line_end,
         };
-        let bytes = ESCAPE.replace_all(&text[range.clone()], decode_escape);
+        let row = &text[range.clone()];
+        // In a bytes literal, `%41` is three bytes.
+        let is_bytes_literal = memchr::memmem::find(row, br"\x").is_some();
+        let bytes = ESCAPE.replace_all(row, |captures: &Captures| {
+            if is_bytes_literal && captures[0][0] != b'\\' {
+                return captures[0].to_vec();
+            }
+            decode_escape(captures)
+        });
         Some((range, bytes.into_owned()))
     })
 }
@@ -188,7 +211,7 @@ fn find_word(text: &[u8], index: usize, is_member: impl Fn(u8) -> bool) -> Range
 }
 
 /// Returns the ranges of at least [`MIN_LINE_WIDTH`] bytes that satisfy `is_member`. It reads few of the other bytes.
-fn find_long_words(
+pub(super) fn find_long_words(
     text: &[u8],
     is_member: impl Fn(u8) -> bool,
 ) -> impl Iterator<Item = Range<usize>> {
@@ -207,41 +230,33 @@ fn find_long_words(
     })
 }
 
-/// Returns the matches of [`NUMBER_ROW`], which is too slow for the whole text.
-fn find_number_rows(text: &[u8]) -> impl Iterator<Item = Match<'_>> {
+/// Returns the ranges that may have rows of numbers, whose patterns are too slow for the whole text.
+fn list_number_ranges(text: &[u8]) -> Vec<Range<usize>> {
     let ranges = find_long_words(text, is_number_byte);
-    let mut ranges = ranges
-        .filter(|range| text[range.clone()].trim_ascii().len() > 8)
-        .peekable();
-    let mut start = 0;
-    std::iter::from_fn(move || {
-        loop {
-            let range = ranges.peek()?;
-            start = start.max(range.start);
-            let part = &text[..text.len().min(range.end + 1)];
-            if start < range.end
-                && let Some(row) = NUMBER_ROW.find_at(part, start)
-            {
-                start = row.end();
-                // The rest of a dump's line has the same bytes as characters.
-                if has_offset(row.as_bytes()) {
-                    let rest = &text[start..text.len().min(start + MAX_SEPARATOR_BYTES)];
-                    start += memchr::memchr(b'\n', rest).unwrap_or(0);
-                }
-                return Some(row);
-            }
-            ranges.next();
-        }
+    Vec::from_iter(ranges.filter(|range| text[range.clone()].trim_ascii().len() > 8))
+}
+
+fn find_number_rows<'a>(
+    text: &'a [u8],
+    ranges: &[Range<usize>],
+) -> impl Iterator<Item = Match<'a>> {
+    ranges.iter().cloned().flat_map(|mut range| {
+        let text = &text[..text.len().min(range.end + 1)];
+        std::iter::from_fn(move || {
+            NUMBER_ROW
+                .find_at(text, range.start)
+                .inspect(|row| range.start = row.end())
+        })
     })
 }
 
-/// Returns the sequences of long words that have one width, and at most a separator between them.
-fn list_columns(text: &[u8]) -> Vec<Vec<Range<usize>>> {
+/// Returns the sequences of `words` that have one width, and at most a separator between them.
+pub(super) fn list_columns(words: impl Iterator<Item = Range<usize>>) -> Vec<Vec<Range<usize>>> {
     let mut columns = Vec::new();
     let mut open_columns = BTreeMap::<usize, Vec<Range<usize>>>::new();
     let has_key_length =
         |lines: &[Range<usize>]| (lines.len() + 1) * lines[0].len() > MIN_KEY_BYTES * 4 / 3;
-    for word in find_long_words(text, is_digit) {
+    for word in words {
         let lines = open_columns.entry(word.len()).or_default();
         if lines
             .last()
@@ -271,6 +286,7 @@ fn count_equal_bytes<'a>(
 /// Returns the word at one of `indexes` with the highest positive score, and the first among equals.
 fn select_word(
     text: &[u8],
+    is_digit: impl Fn(u8) -> bool + Copy,
     indexes: impl DoubleEndedIterator<Item = usize>,
     compute_score: impl Fn(&Range<usize>) -> usize,
 ) -> Option<&[u8]> {
@@ -284,7 +300,29 @@ fn select_word(
     (compute_score(&word) > 0).then(|| &text[word])
 }
 
-/// `lines` have one width. A first and a last line of another width have the same text beside them.
+/// Returns the line before `lines` and the line after them, which have another width, and the same text beside them.
+pub(super) fn select_outer_lines<'a>(
+    text: &'a [u8],
+    lines: &[Range<usize>],
+    is_digit: impl Fn(u8) -> bool + Copy,
+) -> [Option<&'a [u8]>; 2] {
+    let first = &lines[0];
+    let last = &lines[lines.len() - 1];
+    let indexes = first.start.saturating_sub(MAX_SEPARATOR_BYTES)..first.start;
+    let first_line = select_word(text, is_digit, indexes.rev(), |word| {
+        count_equal_bytes(&text[word.end..], &text[first.end..])
+    });
+    let indexes = last.end..text.len().min(last.end + MAX_SEPARATOR_BYTES + last.len());
+    let last_line = select_word(text, is_digit, indexes, |word| {
+        1 + count_equal_bytes(
+            text[..word.start].iter().rev(),
+            text[..last.start].iter().rev(),
+        )
+    });
+    [first_line, last_line]
+}
+
+/// `lines` have one width.
 fn decode_column(text: &[u8], lines: &[Range<usize>]) -> Vec<Transcription> {
     // Most identifiers have no decimal digit.
     let has_decimal_digit = |line: &Range<usize>| text[line.clone()].iter().any(u8::is_ascii_digit);
@@ -293,7 +331,6 @@ fn decode_column(text: &[u8], lines: &[Range<usize>]) -> Vec<Transcription> {
     }
     let words = Vec::from_iter(lines.iter().map(|line| &text[line.clone()]));
     let first = &lines[0];
-    let last = &lines[lines.len() - 1];
     // Digits that every line has at its start or its end may belong to the separator.
     let count_common_digits = |count: fn(&[u8], &[u8]) -> usize| {
         let counts = words.windows(2).map(|pair| count(pair[0], pair[1]));
@@ -315,17 +352,7 @@ fn decode_column(text: &[u8], lines: &[Range<usize>]) -> Vec<Transcription> {
     if !is_base32 && (!has_both_cases || consists_of_words(&digits)) {
         return Vec::new();
     }
-    let indexes = first.start.saturating_sub(MAX_SEPARATOR_BYTES)..first.start;
-    let first_line = select_word(text, indexes.rev(), |word| {
-        count_equal_bytes(&text[word.end..], &text[first.end..])
-    });
-    let indexes = last.end..text.len().min(last.end + MAX_SEPARATOR_BYTES + last.len());
-    let last_line = select_word(text, indexes, |word| {
-        1 + count_equal_bytes(
-            text[..word.start].iter().rev(),
-            text[..last.start].iter().rev(),
-        )
-    });
+    let [first_line, last_line] = select_outer_lines(text, lines, is_digit);
     // `base64_runs` decodes these.
     let is_plain_base64 = !is_base32
         && match lines {
