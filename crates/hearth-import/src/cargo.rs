@@ -140,13 +140,21 @@ fn read_cached_crate(stem: &str, checksum: Option<&str>) -> anyhow::Result<Vec<u
     Ok(archives.remove(0))
 }
 
-/// Returns `manifest` without the targets that have no `path`, whose source files Cargo would look for.
+/// Returns `manifest` without the targets that have no `path`, whose source files Cargo would look
+/// for, and without the keys that require such a target.
 fn remove_inferred_targets(manifest: &[u8]) -> anyhow::Result<Vec<u8>> {
     let original: toml::Table = toml::from_slice(manifest)?;
     let mut table = original.clone();
     for kind in ["bench", "bin", "example", "test"] {
         if let Some(toml::Value::Array(targets)) = table.get_mut(kind) {
             targets.retain(|target| target.get("path").is_some());
+        }
+    }
+    if let Some(toml::Value::Table(package)) = table.get_mut("package") {
+        package.remove("default-run");
+        // The resolver needs `links`, which Cargo accepts only with a build script.
+        if package.contains_key("links") && !package.get("build").is_some_and(toml::Value::is_str) {
+            package.insert("build".to_owned(), "build.rs".into());
         }
     }
     if table == original {

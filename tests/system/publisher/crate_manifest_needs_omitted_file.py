@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, its result under load is not known
+# CI: required
 # Promise: docs/importing.md, "Cargo": the recipe builds the program, and keeps only the manifest of a crate that other platforms compile.
 # Trigger: a dependency for Windows has `links` and a build.rs that its manifest does not name, as Cargo published it before 1.80.
 #   Cargo refuses that manifest without the file. VARIANT=default-run tests a `default-run` of an inferred program instead.
