@@ -25,26 +25,31 @@ fn cargo_template_fails_without_program() {
 }
 
 #[test]
-fn npm_template_links_the_listed_files() {
+fn npm_template_replaces_only_the_links_of_indirect_dependencies() {
     let directory = tempfile::tempdir().unwrap();
-    let setup = r"mkdir package
+    let setup = r#"mkdir package
         echo '#!/usr/bin/env -S node --a' >package/one.js
         echo '#!/usr/bin/env -S node --a --b' >package/two.js
+        echo '#!/usr/bin/env -S node "--a"' >package/quoted.js
         echo '#!/usr/bin/env node' >package/other.js
         tar -cf src/archive package
-        echo 'archive node_modules/a' >src/layout
-        printf 'one a/one.js\ntwo a/two.js\nabsent a/absent.js\nearlier\n' >src/programs
-        npm() { mkdir node_modules/.bin; for name in one earlier; do ln -s ../a/other.js node_modules/.bin/$name; done; }";
+        printf 'archive node_modules/a\narchive node_modules/b\n' >src/layout
+        printf 'one a/one.js\ntwo a/two.js\nquoted a/quoted.js\nrelinked a/one.js\nabsent a/absent.js\nearlier\n' >src/programs
+        printf 'one b/other.js\nrelinked b/one.js\n' >src/conflicts
+        npm() { mkdir node_modules/.bin; for name in one relinked earlier; do ln -s ../b/other.js node_modules/.bin/$name; done; }"#;
     let template = include_str!("../templates/npm-install.sh");
     let output = run_template(directory.path(), setup, template);
     assert!(output.status.success(), "{output:?}");
     let programs = directory.path().join("out/bin");
-    assert_eq!(fs_err::read_dir(&programs).unwrap().count(), 3);
+    assert_eq!(fs_err::read_dir(&programs).unwrap().count(), 5);
     assert_eq!(
-        ["one", "two", "earlier"].map(|name| fs_err::read_to_string(programs.join(name)).unwrap()),
+        ["one", "two", "quoted", "relinked", "earlier"]
+            .map(|name| fs_err::read_to_string(programs.join(name)).unwrap()),
         [
             "#!/pkg/node-runtime/bin/node --a\n",
             "#!/usr/bin/env -S /pkg/node-runtime/bin/node --a --b\n",
+            "#!/usr/bin/env -S /pkg/node-runtime/bin/node \"--a\"\n",
+            "#!/pkg/node-runtime/bin/node\n",
             "#!/pkg/node-runtime/bin/node\n",
         ]
     );

@@ -8,4 +8,4 @@ Found by an independent model-run check of the importers. `bin/tool` was another
 
 **Cost.** The next import rewrites the template, which rebuilds its packages once.
 
-**Test.** tests/system/publisher/npm_import_links_transitive_program.sh, and `npm_template_links_the_listed_files`.
+**Test.** tests/system/publisher/npm_import_links_transitive_program.sh, and `npm_template_replaces_only_the_links_of_indirect_dependencies`.

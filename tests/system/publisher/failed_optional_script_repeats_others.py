@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, its result under load is not known
+# CI: required
 # Promise: docs/importing.md, "npm": install scripts run in the sandbox, and only "an optional package whose script fails is omitted".
 # Trigger: the script of one optional dependency fails. The script of another succeeds once, because it creates a directory, and that of a
 #   required dependency appends to a file.

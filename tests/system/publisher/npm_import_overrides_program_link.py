@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, its result under load is not known
+# CI: required
 # Promise: docs/importing.md, "npm": the package has the programs of the direct dependencies in `bin`, after their install scripts.
 # Trigger: one install script points its link in node_modules/.bin at another file. Two direct dependencies have a program of one name,
 #   and npm's collation orders their names otherwise than their bytes. A third program quotes its one option for `env -S`.

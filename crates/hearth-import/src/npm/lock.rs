@@ -1,6 +1,6 @@
 //! Reads `package-lock.json`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -51,6 +51,8 @@ struct EntryTable {
     dependencies: BTreeMap<String, IgnoredAny>,
     dev_dependencies: BTreeMap<String, IgnoredAny>,
     optional_dependencies: BTreeMap<String, IgnoredAny>,
+    peer_dependencies: serde_json::Value,
+    peer_dependencies_meta: serde_json::Value,
     /// Without it, serde would also read an array as this struct.
     #[serde(flatten)]
     _other_fields: IgnoredAny,
@@ -79,8 +81,41 @@ pub(crate) struct LockEntry {
     pub supports_toolchain: bool,
     /// Whether it has an install script that may fail.
     pub has_optional_script: bool,
-    /// The file of each of its programs, if the project depends on it directly.
+    /// The paths of the optional packages that require it.
+    pub optional_dependents: Vec<String>,
+    /// Whether the project depends on it directly.
+    pub is_direct: bool,
+    /// The file of each of its programs, if npm links them in the project's `node_modules/.bin`.
     pub programs: BTreeMap<String, String>,
+}
+
+impl Lock {
+    /// Returns the paths of the packages that npm omits if the script of the optional package `entry` fails.
+    pub(super) fn list_optional_dependents<'a>(
+        &'a self,
+        entry: &'a LockEntry,
+    ) -> BTreeSet<&'a str> {
+        let mut paths = BTreeSet::new();
+        let mut pending_paths = Vec::from_iter(&entry.optional_dependents);
+        while let Some(path) = pending_paths.pop() {
+            if paths.insert(path.as_str())
+                && let Ok(index) = self
+                    .entries
+                    .binary_search_by_key(&path, |entry| &entry.path)
+            {
+                pending_paths.extend(&self.entries[index].optional_dependents);
+            }
+        }
+        paths
+    }
+}
+
+/// Returns the paths at which Node.js looks for the package `name` from `directory`, in that order.
+pub(super) fn list_module_paths(directory: &str, name: &str) -> impl Iterator<Item = String> {
+    Path::new(directory).ancestors().map(move |ancestor| {
+        let path = ancestor.join(format!("{MODULE_DIRECTORY}{name}"));
+        path.to_string_lossy().into_owned()
+    })
 }
 
 /// Applies npm's rule for `os`, `cpu` and `libc`, which are one value or a list, and exclude with `!`.
@@ -172,6 +207,17 @@ impl EntryTable {
         })
     }
 
+    fn list_required_names(&self) -> impl Iterator<Item = &String> {
+        let peers = self
+            .peer_dependencies
+            .as_object()
+            .into_iter()
+            .flat_map(|table| table.keys());
+        let peers = peers.filter(|name| self.peer_dependencies_meta[*name]["optional"] != true);
+        let names = self.dependencies.keys().chain(peers);
+        names.filter(|name| !self.optional_dependencies.contains_key(*name))
+    }
+
     fn depends_on(&self, name: &str) -> bool {
         [
             &self.dependencies,
@@ -200,6 +246,19 @@ fn parse_lock(text: &str) -> anyhow::Result<Lock> {
     let mut packages = lock.packages.context("missing field `packages`")?;
     let root = packages.remove("").unwrap_or_default();
     check_entry_count(packages.len())?;
+    let mut optional_dependents = BTreeMap::<_, Vec<_>>::new();
+    for (path, table) in packages.iter().filter(|(_, table)| table.optional) {
+        for name in table.list_required_names() {
+            if let Some(dependency) =
+                list_module_paths(path, name).find(|path| packages.contains_key(path))
+            {
+                optional_dependents
+                    .entry(dependency)
+                    .or_default()
+                    .push(path.clone());
+            }
+        }
+    }
     let mut entries = Vec::new();
     for (path, table) in packages
         .iter()
@@ -223,13 +282,18 @@ fn parse_lock(text: &str) -> anyhow::Result<Lock> {
             "invalid path {path:?} or package name {name:?}"
         );
         let is_direct = parent.is_empty() && root.depends_on(directory_name);
-        let programs = BTreeMap::from_iter(table.bin.clone().into_iter().filter(|_| is_direct));
-        ensure!(
-            programs.iter().all(|(program, file)| is_safe_word(program)
+        let is_valid_program = |(program, file): (&String, &String)| {
+            is_safe_word(program)
                 && !file.contains(char::is_control)
-                && !file.split('/').any(|component| component == "..")),
-            "{path} has an invalid program name or file among {programs:?}"
+                && !file.split('/').any(|component| component == "..")
+        };
+        ensure!(
+            !is_direct || table.bin.iter().all(is_valid_program),
+            "{path} has an invalid program name or file among {:?}",
+            table.bin
         );
+        let mut programs = table.bin.clone();
+        programs.retain(|program, file| parent.is_empty() && is_valid_program((program, file)));
         let platform = [
             (&table.os, "linux"),
             (&table.cpu, "x64"),
@@ -250,6 +314,8 @@ fn parse_lock(text: &str) -> anyhow::Result<Lock> {
                 .iter()
                 .all(|(field, value)| allows_value(field, value)),
             has_optional_script: table.optional && table.has_install_script,
+            optional_dependents: optional_dependents.remove(path).unwrap_or_default(),
+            is_direct,
             programs,
         });
     }
@@ -311,6 +377,24 @@ mod tests {
         assert_eq!(
             (&*entry.name, entry.programs),
             ("real", [("a".to_owned(), "a.js".to_owned())].into())
+        );
+    }
+
+    #[test]
+    fn optional_dependents_end_at_an_optional_dependency() {
+        let lock = json!({"lockfileVersion": 3, "packages": {
+            "node_modules/failing": {"optional": true, "hasInstallScript": true},
+            "node_modules/a": {"optional": true, "dependencies": {"failing": "1", "b": "1"}},
+            "node_modules/b": {"optional": true, "peerDependencies": {"a": "1"}},
+            "node_modules/c": {"optional": true, "optionalDependencies": {"b": "1"}},
+            "node_modules/d": {"optional": true, "dependencies": {"failing": "2"}},
+            "node_modules/d/node_modules/failing": {"optional": true},
+            "node_modules/e": {"optional": true, "peerDependencies": {"a": "1"}, "peerDependenciesMeta": {"a": {"optional": true}}},
+        }});
+        let lock = parse_lock(&lock.to_string()).unwrap();
+        assert_eq!(
+            lock.list_optional_dependents(lock.entries.last().unwrap()),
+            ["node_modules/a", "node_modules/b"].into()
         );
     }
 

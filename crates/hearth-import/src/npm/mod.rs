@@ -136,6 +136,7 @@ impl Importer<'_> {
         );
         let mut paths_by_archive = BTreeMap::<_, Vec<&str>>::new();
         let mut programs = BTreeMap::new();
+        let mut conflicts = Vec::new();
         let mut optional_paths = String::new();
         for entry in lock.entries.iter().filter(|entry| entry.supports_toolchain) {
             ensure!(
@@ -154,12 +155,19 @@ impl Importer<'_> {
             for (program, file) in &entry.programs {
                 let path = &entry.path[MODULE_DIRECTORY.len()..];
                 let line = format!("{program} {path}/{file}\n");
-                programs.entry(program).or_insert(line);
+                if entry.is_direct {
+                    programs.entry(program).or_insert(line);
+                } else {
+                    conflicts.push((program, line));
+                }
             }
             if entry.has_optional_script {
-                optional_paths.extend([&entry.path, "\n"]);
+                let mut paths = vec![entry.path.as_str()];
+                paths.extend(lock.list_optional_dependents(entry));
+                optional_paths.extend([&paths.join(" "), "\n"]);
             }
         }
+        conflicts.retain(|(program, _)| programs.contains_key(program));
         self.add_missing_toolchain(Toolchain::Node).await?;
         self.write_template(&INSTALL_TEMPLATE)?;
         (self.on_progress)(format!(
@@ -198,8 +206,11 @@ impl Importer<'_> {
             draft.add_public_source("programs"),
             String::from_iter(programs.into_values()),
         )?;
-        if !optional_paths.is_empty() {
-            fs_err::write(draft.add_public_source("optional"), optional_paths)?;
+        let conflicts = String::from_iter(conflicts.into_iter().map(|(_, line)| line));
+        for (name, lines) in [("conflicts", conflicts), ("optional", optional_paths)] {
+            if !lines.is_empty() {
+                fs_err::write(draft.add_public_source(name), lines)?;
+            }
         }
         let table = json!({
             "name": draft.name,
