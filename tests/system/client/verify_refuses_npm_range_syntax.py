@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, its result under load is not known
+# CI: skipped, it is slow, and `ranges_follow_npm` covers it
 # Promise: I7, I8: `verify` passes a lock that npm wrote, if each entry is rebuilt and the installer can take no other contents.
 # Trigger: a workspace has the name of a registry package, of which another workspace needs an earlier version through ">= 1.0.0 < 2".
 #   npm allows a space after an operator. "1 - 2", "v1.0.0" and "~> 1.0" have the same effect, and so has an alias instead of the workspace.

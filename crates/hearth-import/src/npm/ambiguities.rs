@@ -9,10 +9,10 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use hearth_io::{Diagnostic, TomlFile};
-use regex::Regex;
+use regex::{Captures, Regex};
 use serde_json::{Map, Value};
 
-use super::lock::MODULE_DIRECTORY;
+use super::lock::{MODULE_DIRECTORY, list_module_paths};
 use crate::request::is_valid_name;
 use crate::{OUTSIDE_PROJECT_REASON, is_inside_project, resolves_inside_project};
 
@@ -125,19 +125,41 @@ fn parse_alias(specifier: &str) -> Option<(&str, &str)> {
     Some(parts.unwrap_or((text, "")))
 }
 
-/// Whether `version` satisfies npm's `range`. It is false for a syntax that Cargo lacks, such as `1 - 2`.
+/// Whether `version` satisfies npm's `range`. It is false for what only npm's loose parser accepts, such as `1.0.0beta`.
 fn satisfies_range(version: &str, range: &str) -> bool {
+    static HYPHEN_RANGE: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"^(v?[0-9]\S*) +- +(v?[0-9]\S*)$").expect("the pattern is valid")
+    });
+    static COMPARATOR: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"([<>]=?|~>?|[=^])? *v?([0-9][0-9A-Za-z.*+-]*)(?: +|$)")
+            .expect("the pattern is valid")
+    });
     let Ok(version) = semver::Version::parse(version) else {
         return false;
     };
-    range.split("||").any(|alternative| {
-        let comparators = alternative.split_whitespace().map(|text| {
-            let is_bare = text.starts_with(|character: char| character.is_ascii_digit());
-            format!("{}{text}", if is_bare { "=" } else { "" })
-        });
-        let text = Vec::from_iter(comparators).join(",");
-        semver::VersionReq::parse(&text).is_ok_and(|requirement| requirement.matches(&version))
-    })
+    let format_cargo_comparator = |captures: &Captures| {
+        let operator = captures.get(1).map_or("=", |operator| operator.as_str());
+        format!("{}{},", operator.replace("~>", "~"), &captures[2])
+    };
+    let requirements = Vec::from_iter(range.split("||").map(|alternative| {
+        let text = HYPHEN_RANGE.replace(alternative.trim(), ">=$1 <=$2");
+        let text = COMPARATOR.replace_all(&text, format_cargo_comparator);
+        semver::VersionReq::parse(text.trim_end_matches(',')).ok()
+    }));
+    // If an alternative allows every release, npm drops the others, and with them their prereleases.
+    let may_allow_every_release = |requirement: &Option<semver::VersionReq>| {
+        let extremes = [0, u64::MAX].map(|major| semver::Version::new(major, 0, 0));
+        requirement
+            .as_ref()
+            .is_none_or(|requirement| extremes.iter().all(|version| requirement.matches(version)))
+    };
+    let drops_alternatives =
+        requirements.len() > 1 && requirements.iter().any(may_allow_every_release);
+    (version.pre.is_empty() || !drops_alternatives)
+        && requirements
+            .iter()
+            .flatten()
+            .any(|requirement| requirement.matches(&version))
 }
 
 /// Whether each glob in `workspaces` of `manifest` can only match paths inside the project.
@@ -216,10 +238,8 @@ impl<'a> Checker<'a> {
 
     /// Returns the path of the entry that Node.js loads as `name` in `directory`.
     fn find_dependency(&self, directory: &str, name: &str) -> Option<&'a str> {
-        Path::new(directory).ancestors().find_map(|ancestor| {
-            let path = ancestor.join(format!("{MODULE_DIRECTORY}{name}"));
-            Some(self.packages.get_key_value(path.to_str()?)?.0.as_str())
-        })
+        list_module_paths(directory, name)
+            .find_map(|path| Some(self.packages.get_key_value(&path)?.0.as_str()))
     }
 
     /// Whether the dependency of `directory` on `name` gets the entry `path`, or makes `npm ci` fail.
@@ -454,4 +474,29 @@ pub(crate) fn list_ambiguities(file: &TomlFile) -> Result<Vec<Ambiguity>, Diagno
         }
     }
     Ok(checker.ambiguities)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_follow_npm() {
+        for (range, inner_version, outer_version) in [
+            (">= 1.0.0 < 2", "1.9.0", "2.0.0"),
+            ("1.0.0 - 1.9.0", "1.9.0", "1.9.1"),
+            ("v1 - v1.9", "1.9.1", "1.10.0"),
+            ("v1.0.0", "1.0.0", "1.0.1"),
+            ("= 1.0.0", "1.0.0", "1.0.1"),
+            ("~> 1.0", "1.0.9", "1.1.0"),
+            ("^ v1.2 || 3.x", "3.1.0", "2.0.0"),
+            (">= 1.0.0-a", "1.0.0-b", "1.0.1-b"),
+            ("1.0.0-a || *", "1.0.0", "1.0.0-a"),
+            ("1.0.0-a || 2", "1.0.0-a", "1.0.0"),
+            ("1 || > = 2", "1.0.0", "3.0.0"),
+        ] {
+            assert!(satisfies_range(inner_version, range), "{range}");
+            assert!(!satisfies_range(outer_version, range), "{range}");
+        }
+    }
 }
