@@ -4,7 +4,7 @@
 
 use std::error::Error;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::cache::MAX_LISTING_COUNT;
 use crate::check::read_head;
 use crate::layout::{FileName, Head};
-use crate::writer::sync_head;
+use crate::writer::{read_checkpoint, sync_head};
 use crate::{EvidenceService, EvidenceWriter, WriteError, check_directory};
 
 /// The shortest time between two heads.
@@ -99,6 +99,10 @@ impl EvidenceService {
     /// Syncs the served head whenever the log has grown, without delaying a round.
     async fn run_syncs(&self) {
         loop {
+            // After a power loss, the synced head may be the only one that matches the leaves.
+            while !self.0.is_checked.load(Acquire) {
+                sleep(RETRY_DELAY).await;
+            }
             let (directory, head) = (self.get_directory(), self.0.head.borrow().clone());
             // A head of an earlier version gets its checksums with the next publication.
             let head = head.filter(|head| head.list_runs().all(|run| run.has_checksums));
@@ -130,13 +134,14 @@ impl EvidenceService {
             });
             match thread {
                 Ok(_) => {
-                    _ = self
-                        .0
-                        .needs_check
-                        .fetch_or(receiver.await != Ok(true), Relaxed)
+                    let is_intact = receiver.await == Ok(true);
+                    self.0.is_checked.store(is_intact, Release);
+                    self.0.needs_check.fetch_or(!is_intact, Release);
                 }
                 Err(error) => {
-                    tracing::warn!(%error, "cannot start the check of the evidence files")
+                    tracing::warn!(%error, "cannot start the check of the evidence files");
+                    sleep(REOPEN_DELAY).await;
+                    continue;
                 }
             }
             sleep((start_time.elapsed() * CHECK_PAUSE_FACTOR).max(MIN_CHECK_INTERVAL)).await;
@@ -219,7 +224,7 @@ impl EvidenceService {
                     false
                 }
             };
-            if self.0.needs_check.swap(false, Relaxed) || is_damaged {
+            if self.0.needs_check.swap(false, Acquire) || is_damaged {
                 position = None;
                 self.0.has_caught_up.store(false, Relaxed);
                 self.recover_writer(log).await;
@@ -366,14 +371,22 @@ impl EvidenceService {
     async fn confirm_head(&self, log: &LogClient) -> Result<(), LogError> {
         log.fetch_checkpoint(None, Duration::ZERO).await?;
         let (directory, served_head) = (self.get_directory(), self.0.head.borrow().clone());
-        let find_head = move || {
+        let charter = log.get_charter();
+        let find_checkpoint = move || {
             let files = [FileName::Head, FileName::SyncedHead];
             let read_file = |file| read_head(&directory, file).ok()?.map(Arc::new);
-            served_head.or_else(|| files.into_iter().find_map(read_file))
+            let head = served_head.or_else(|| files.into_iter().find_map(read_file));
+            let read_signed_part = |file| {
+                let signed = read_checkpoint(&directory, file).ok()?;
+                verify_checkpoint(&signed, &charter, &Default::default()).ok()?;
+                Some(signed.checkpoint)
+            };
+            head.map(|head| head.checkpoint.checkpoint.clone())
+                .or_else(|| files.into_iter().find_map(read_signed_part))
         };
-        match tokio::task::spawn_blocking(find_head).await {
-            Ok(Some(head)) => {
-                log.confirm_applied_tree(head.get_size(), head.checkpoint.checkpoint.root)
+        match tokio::task::spawn_blocking(find_checkpoint).await {
+            Ok(Some(checkpoint)) => {
+                log.confirm_applied_tree(checkpoint.size, checkpoint.root)
                     .await
             }
             _ => log.check_divergence(),
@@ -394,6 +407,7 @@ impl EvidenceService {
             )?);
             service.0.cache.runs.lock().clear();
             service.0.head.send_replace(writer.get_head().cloned());
+            service.0.is_checked.store(true, Release);
             Ok(())
         });
         task.await.map_err(std::io::Error::other)?

@@ -64,6 +64,8 @@ pub(crate) struct ServiceState {
     pub(crate) cache: Arc<Cache>,
     /// Set when a request finds the files damaged. The follower then checks and rebuilds them.
     pub(crate) needs_check: AtomicBool,
+    /// Whether the files have passed their latest full check.
+    pub(crate) is_checked: AtomicBool,
     /// Whether a round has succeeded since the writer was opened.
     pub(crate) has_caught_up: AtomicBool,
     responses: Mutex<ResponseCache>,
@@ -101,6 +103,7 @@ impl EvidenceService {
             response_budget: ResponseBudget::new(MAX_UNSENT_BYTES),
             has_caught_up: AtomicBool::new(false),
             needs_check: AtomicBool::new(false),
+            is_checked: AtomicBool::new(false),
             queue: RequestQueue::with_max_delay(
                 std::thread::available_parallelism().map_or(1, usize::from),
                 QUEUE_TIMEOUT,

@@ -20,6 +20,7 @@ use hearth_tlog::{Frontier, Hash, SignedCheckpoint, hash_leaf};
 use hearth_verify::{CheckpointRule, verify_checkpoint, verify_cosigned_time};
 
 use self::reindex::VerifiedLeaves;
+pub(crate) use self::reindex::read_checkpoint;
 use crate::check::{read_checked_state, read_head, read_unchecked_state};
 use crate::index::{IndexEntry, IndexManifest, Run};
 use crate::layout::{
@@ -157,7 +158,7 @@ impl EvidenceWriter {
         is_replaceable: bool,
     ) -> Result<Self, WriteError> {
         let directory = mirror_directory.join(EVIDENCE_DIRECTORY);
-        let mut damage = None;
+        let mut damage = WriteError::from(ReadError::corrupt("the leaves have no head"));
         for file in [FileName::Head, FileName::SyncedHead] {
             let mut result = read_checked_state(&directory, file, genesis);
             for delay in READ_RETRY_DELAYS {
@@ -190,15 +191,15 @@ impl EvidenceWriter {
                         Err(error) if may_be_transient(&error) && !is_replaceable => {
                             return Err(error);
                         }
-                        Err(error) => damage = Some(error),
+                        Err(error) => damage = error,
                     }
                 }
             }
         }
-        if let Some(error) = damage.filter(|_| !is_replaceable) {
+        if !is_replaceable {
             let leaf_file = fs_err::metadata(directory.join(FileName::Leaves.to_string()));
             if ignore_not_found(leaf_file)?.is_some_and(|file| file.len() > 0) {
-                return Err(error);
+                return Err(damage);
             }
         }
         ignore_not_found(fs_err::remove_dir_all(&directory))?;

@@ -34,6 +34,18 @@ fn read_leaves(
     Ok(())
 }
 
+/// Returns the unverified checkpoint of `head_file`, whose other parts may be damaged.
+pub(crate) fn read_checkpoint(
+    directory: &Path,
+    head_file: FileName,
+) -> Result<SignedCheckpoint, WriteError> {
+    let path = directory.join(head_file.to_string());
+    let head = read_limited(&path, MAX_HEAD_BYTES as u64)?;
+    // The first byte is the format version.
+    SignedCheckpoint::deserialize(&mut head.get(1..).unwrap_or_default())
+        .map_err(|error| ReadError::corrupt(format!("{head_file}: {error}")).into())
+}
+
 /// The start of a leaf file that a majority of the replicas has signed.
 pub(super) struct VerifiedLeaves {
     checkpoint: SignedCheckpoint,
@@ -47,11 +59,7 @@ impl VerifiedLeaves {
         head_file: FileName,
         genesis: &Charter,
     ) -> Result<Self, WriteError> {
-        let path = directory.join(head_file.to_string());
-        let head = read_limited(&path, MAX_HEAD_BYTES as u64)?;
-        // The first byte is the format version.
-        let checkpoint = SignedCheckpoint::deserialize(&mut head.get(1..).unwrap_or_default())
-            .map_err(|error| ReadError::corrupt(format!("{head_file}: {error}")))?;
+        let checkpoint = read_checkpoint(directory, head_file)?;
         let mut prefix = LogPrefix::new(genesis);
         read_leaves(directory, checkpoint.checkpoint.size, |leaf| {
             prefix.push_leaf(leaf, |_, _| {}, |_, _| {})

@@ -319,3 +319,15 @@ fn a_lasting_read_error_discards_no_evidence() {
     let writer = EvidenceWriter::open(directory.path(), &log.genesis).unwrap();
     assert_eq!(writer.get_size(), log.leaves.len() as u64);
 }
+
+#[test]
+fn leaves_without_a_head_are_kept() {
+    let (log, _) = build_pair(4);
+    let directory = tempfile::tempdir().unwrap();
+    log.write_mirror(directory.path());
+    let leaf_path = directory.path().join("evidence/leaves");
+    let expected_bytes = std::fs::read(&leaf_path).unwrap();
+    std::fs::remove_file(directory.path().join("evidence/head")).unwrap();
+    assert!(EvidenceWriter::open(directory.path(), &log.genesis).is_err());
+    assert_eq!(std::fs::read(leaf_path).unwrap(), expected_bytes);
+}

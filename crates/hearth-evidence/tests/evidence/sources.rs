@@ -637,3 +637,54 @@ async fn slow_sources_send_a_large_answer_about_once_and_a_leading_liar_is_overt
     assert!(honest_bytes < 2 * body.len(), "{honest_bytes}");
     assert!(liar_bytes < 8 * body.len(), "{liar_bytes}");
 }
+
+#[tokio::test]
+async fn a_mirror_downloads_leaves_without_a_head_again_once_the_log_answers() {
+    let (log, _) = build_pair(4);
+    let directory = write_mirror(&log);
+    std::fs::remove_file(directory.path().join("evidence/head")).unwrap();
+    let service = EvidenceService::open(directory.path(), log.genesis.clone());
+    let (_sender, receiver) = watch::channel(log.clone());
+    let client = serve_log(receiver).await;
+    tokio::spawn(service.clone().follow_log(client, CancellationToken::new()));
+    wait_for_size(&service, log.leaves.len()).await;
+}
+
+async fn wait_for_size(service: &EvidenceService, size: usize) {
+    let wait = async {
+        while service.get_served_size() != size as u64 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait)
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn a_head_whose_last_leaf_is_lost_does_not_replace_the_synced_head() {
+    let (mut log, _) = build_pair(4);
+    let directory = write_mirror(&log);
+    let get_path = |name| directory.path().join("evidence").join(name);
+    let (synced_head, synced_size) = (std::fs::read(get_path("head")).unwrap(), log.leaves.len());
+    std::fs::write(get_path("synced-head"), &synced_head).unwrap();
+    log.delegate_key(OperatorId(0));
+    log.write_mirror(directory.path());
+    let mut leaves = std::fs::read(get_path("leaves")).unwrap();
+    *leaves.last_mut().unwrap() ^= 1;
+    std::fs::write(get_path("leaves"), leaves).unwrap();
+    let service = EvidenceService::open(directory.path(), log.genesis.clone());
+    assert_eq!(service.get_served_size(), log.leaves.len() as u64);
+    // Every replica has lost its data.
+    let url = serve_router(Router::new()).await.to_string();
+    let urls = log
+        .genesis
+        .replicas
+        .iter()
+        .map(|each| (each.url.clone(), url.clone()));
+    let client = LogClient::new(create_client(), &log.genesis, UrlOverrides(urls.collect()));
+    let client = client.with_timeout(Duration::from_millis(100));
+    tokio::spawn(service.clone().follow_log(client, CancellationToken::new()));
+    wait_for_size(&service, synced_size).await;
+    assert_eq!(std::fs::read(get_path("synced-head")).unwrap(), synced_head);
+}
