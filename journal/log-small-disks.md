@@ -7,7 +7,7 @@ tasks of a replica that had recovered. So a join, a recovery, a restore and an a
 
 ## Sources
 
-**This part was undone, and its bugs are open.** Commit ebda6c19 has the code. An independent model-run check found eight regressions in it, two of them worse than the bugs that it fixed:
+**Only the eviction by a recovery or an upload remains of this part.** Commit ebda6c19 has the rest, which was undone. An independent model-run check found eight regressions in it, two of them worse than the bugs that it fixed:
 
 | Script in tests/system/log | What went wrong |
 |---|---|
@@ -16,16 +16,16 @@ tasks of a replica that had recovered. So a join, a recovery, a restore and an a
 | `restore_offloads_below_mount_point`, `restore_waits_for_stalled_store`, `restore_as_root_blocks_offloading` | `restore` wrote into an unmounted store, waited for a hung one, and left directories of root there |
 | `small_reads_starve_large_source`, `compressible_sources_are_read_slowly` | The limit on reads starved some of them |
 
-The eviction by a recovery or an upload caused none of these, and is the part to try again. These were the designs:
+The eviction by a recovery or an upload caused none of these, and was restored. These were the designs:
 
 | Design | Result |
 |---|---|
 | Start the background eviction before the recovery | Rejected by reading. It moves only blobs that are 10 s old, so the copy still fills the disk and fails, again and again |
-| A recovery passes every blob beyond `max_local_blob_bytes` to the store | Rejected by reading for a recovery, which a slow store would then delay although the disk has space. `restore` does this: it is offline, has no reserve, and knows no sizes in advance |
+| A recovery passes every blob beyond `max_local_blob_bytes` to the store | Rejected by reading for a recovery, which a slow store would then delay although the disk has space. `restore` did this, which was undone |
 | **A writer that lacks space evicts first** (`free_space`) | Built, for recoveries and uploads. A recovery copies in batches that fit |
 | That writer waits until the store's marker stops answering | The first draft. One hung object would hold a recovery for good, and a hung store each chunk of an upload for 10 s. It now waits 3 s for each eviction, and after a timeout not at all for 30 s |
 | Serve reads from the store without a local copy | Not built. Ranges, deltas and the checksums of frames all read a local file |
-| **Reads of the last 10 s take at most half of the free space** | Built. With five readers, the disks of 96 MiB held 6 or 7 sources of 4 MiB, and a source of 24 MiB was published in 2 s |
+| **Reads of the last 10 s take at most half of the free space** | Built, and undone. With five readers, the disks of 96 MiB held 6 or 7 sources of 4 MiB, and a source of 24 MiB was published in 2 s |
 
 A replica with stubs evicted in the background before it has applied the `Rules` leaf, so the replay has space for the index.
 

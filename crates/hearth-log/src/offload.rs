@@ -36,6 +36,10 @@ const MARKER_CONTENT: &[u8] = b"1\n";
 const MIN_EVICTION_INTERVAL: Duration = Duration::from_secs(2);
 /// The reader that caused a download asks again within this time.
 const MIN_LOCAL_AGE: Duration = Duration::from_secs(10);
+/// An upload or a recovery that lacks space waits this long for each eviction.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// After such a timeout, none waits for this long.
+const STALL_DURATION: Duration = Duration::from_secs(30);
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
 const RECONCILIATION_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// An object is read and verified again after this time.
@@ -106,6 +110,8 @@ pub(crate) struct Offloader {
     max_local_bytes: u64,
     download_ids: Arc<Mutex<BTreeSet<BlobId>>>,
     unreadable_ids: Arc<Mutex<BTreeSet<BlobId>>>,
+    /// When [`EVICTION_TIMEOUT`] was last exceeded.
+    stall_time: Arc<Mutex<Option<Instant>>>,
     /// Keeps the removal of a stub from following an eviction that has replaced its object.
     eviction_lock: Arc<tokio::sync::Mutex<()>>,
     /// Keeps two reconciliations from reading the same objects.
@@ -134,6 +140,7 @@ impl Offloader {
             max_local_bytes: options.max_local_blob_bytes,
             download_ids: Arc::default(),
             unreadable_ids: Arc::default(),
+            stall_time: Arc::default(),
             eviction_lock: Arc::default(),
             reconciliation_lock: Arc::default(),
             stop,
@@ -321,8 +328,8 @@ impl Offloader {
         }
     }
 
-    /// Returns the oldest local blobs beyond `max_local_bytes`.
-    fn list_excess_ids(&self) -> io::Result<Vec<BlobId>> {
+    /// Returns the oldest local blobs beyond `max_local_bytes` that have at least `min_age`.
+    fn list_excess_ids(&self, min_age: Duration) -> io::Result<Vec<BlobId>> {
         let mut files = Vec::new();
         for id in self.blobs.list_ids()? {
             if let Some(metadata) = ignore_not_found(self.blobs.get_path(id).metadata())? {
@@ -335,13 +342,28 @@ impl Offloader {
         let mut byte_count = 0;
         let ids = files.into_iter().filter_map(|(age, length, id)| {
             byte_count += length;
-            (byte_count > self.max_local_bytes && age >= MIN_LOCAL_AGE).then_some(id)
+            (byte_count > self.max_local_bytes && age >= min_age).then_some(id)
         });
         Ok(ids.collect::<Vec<_>>().into_iter().rev().collect())
     }
 
+    /// Moves the blob to the store. It may be cancelled: the lock lasts until the move has ended, so a
+    /// hung store blocks only one.
     async fn evict_blob(&self, id: BlobId) -> anyhow::Result<()> {
-        let _eviction = self.eviction_lock.lock().await;
+        let eviction = self.eviction_lock.clone().lock_owned().await;
+        let offloader = self.clone();
+        let task = self.stop.clone().run_until_cancelled_owned(async move {
+            let _eviction = eviction;
+            offloader.move_blob(id).await
+        });
+        let result = tokio::spawn(task).await?;
+        result.context("the replica is stopping")?
+    }
+
+    async fn move_blob(&self, id: BlobId) -> anyhow::Result<()> {
+        if !self.blobs.contains(id) {
+            return Ok(());
+        }
         if !self.has_marker().await? {
             self.storage
                 .write_object(MARKER_KEY, MARKER_CONTENT)
@@ -361,15 +383,44 @@ impl Offloader {
         Ok(run_blocking(move || blobs.remove(id)).await?)
     }
 
-    /// Evicts nothing until `is_allowed`.
+    /// Evicts blobs beyond `max_local_bytes`, of any age, until `size` bytes fit above the disk's
+    /// reserve or none has left for [`EVICTION_TIMEOUT`]. Returns whether it has evicted any.
+    pub(crate) async fn free_space(&self, size: u64) -> bool {
+        let is_full = || self.blobs.check_free_space(size).is_err();
+        let stall_time = *self.stall_time.lock();
+        if !is_full() || stall_time.is_some_and(|time| time.elapsed() < STALL_DURATION) {
+            return false;
+        }
+        let offloader = self.clone();
+        let ids = run_blocking(move || offloader.list_excess_ids(Duration::ZERO)).await;
+        let mut has_evicted = false;
+        let mut deadline = tokio::time::Instant::now() + EVICTION_TIMEOUT;
+        for id in ids.into_iter().flatten().take_while(|_| is_full()) {
+            let Ok(result) = tokio::time::timeout_at(deadline, self.evict_blob(id)).await else {
+                *self.stall_time.lock() = Some(Instant::now());
+                break;
+            };
+            if result.is_ok() {
+                has_evicted = true;
+                deadline = tokio::time::Instant::now() + EVICTION_TIMEOUT;
+            }
+        }
+        has_evicted
+    }
+
+    /// Evicts nothing until `is_allowed`, or [`Self::free_space`] has.
     pub(crate) async fn run_eviction(self, is_allowed: impl Fn() -> bool) {
-        while !is_allowed() {
+        let has_evicted = async || {
+            let blobs = self.blobs.clone();
+            run_blocking(move || has_stubs(blobs.get_root()).unwrap_or(false)).await
+        };
+        while !is_allowed() && !has_evicted().await {
             tokio::time::sleep(MIN_EVICTION_INTERVAL).await;
         }
         loop {
             let start_time = Instant::now();
             let offloader = self.clone();
-            let ids = run_blocking(move || offloader.list_excess_ids()).await;
+            let ids = run_blocking(move || offloader.list_excess_ids(MIN_LOCAL_AGE)).await;
             // Listing takes at most 1% of the time.
             let interval = MIN_EVICTION_INTERVAL.max(100 * start_time.elapsed());
             for id in ids.unwrap_or_default() {
@@ -405,6 +456,10 @@ impl Offloader {
 }
 
 impl ServerHooks for Offloader {
+    fn is_offloaded(&self, id: BlobId) -> bool {
+        self.stubs.contains(id) && !self.unreadable_ids.lock().contains(&id)
+    }
+
     fn fill_blob(
         &self,
         id: BlobId,
@@ -507,5 +562,38 @@ mod tests {
         let confirmation =
             tokio::time::timeout(Duration::from_secs(3), offloader.confirm_objects(ids));
         assert_eq!(confirmation.await.unwrap().len(), CONCURRENT_PROBE_COUNT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hung_store_delays_only_the_first_request_for_space() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut offloader = open_slow_offloader(directory.path(), SCRUB_INTERVAL);
+        insert_blob(&offloader, "a");
+        offloader.max_local_bytes = 0;
+        offloader.blobs = offloader.blobs.with_reserve(u64::MAX);
+        for timeout in [2 * EVICTION_TIMEOUT, Duration::ZERO] {
+            let result = tokio::time::timeout(timeout, offloader.free_space(1)).await;
+            assert_eq!(result, Ok(false));
+        }
+    }
+
+    fn insert_blob(offloader: &Offloader, content: &str) -> BlobId {
+        let mut nar = Vec::new();
+        hearth_blob::write_file_nar(content.len() as u64, content.as_bytes(), &mut nar).unwrap();
+        offloader.blobs.insert_nar(&nar).unwrap().id
+    }
+
+    #[tokio::test]
+    async fn a_short_disk_evicts_new_blobs() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut offloader = open_slow_offloader(directory.path(), Duration::ZERO);
+        offloader.max_local_bytes = 0;
+        let ids = ["a", "b"].map(|content| insert_blob(&offloader, content));
+        assert!(!offloader.free_space(1).await);
+        let mut short = offloader.clone();
+        short.blobs = short.blobs.with_reserve(u64::MAX);
+        assert!(short.free_space(1).await);
+        assert_eq!(offloader.blobs.list_ids().unwrap(), []);
+        assert!(ids.iter().all(|id| offloader.is_offloaded(*id)));
     }
 }

@@ -138,12 +138,18 @@ async fn patch_blob(
     ))
 }
 
-/// A failure to record the charge leaves the upload subject to the whole reserve.
+/// Frees space for `blob`, and returns whether it is charged to a channel's allowance. A failure to
+/// record the charge leaves the upload subject to the whole reserve.
 async fn charge_upload(
     node: &Arc<Node>,
     signer: PublicKey,
     blob: BlobRef,
 ) -> Result<bool, NodeError> {
+    if let Some(offloader) = &node.offloader
+        && node.allows_new_storage()
+    {
+        offloader.free_space(compute_max_disk_bytes(blob)).await;
+    }
     let charge = move |node: &Node| {
         let result = node
             .allowances
@@ -332,6 +338,24 @@ impl Node {
         Ok(self.blobs.clone().with_reserve(reserved_bytes))
     }
 
+    /// Returns how many of the first `blobs` a recovery copies next: those that fit on the disk after
+    /// an eviction to the blob store, or all if that gains nothing.
+    async fn prepare_recovery_batch(&self, blobs: &[BlobRef]) -> usize {
+        let Some(offloader) = &self.offloader else {
+            return blobs.len();
+        };
+        let sizes = blobs.iter().scan(0, |sum, blob| {
+            *sum += compute_max_disk_bytes(*blob);
+            Some(*sum)
+        });
+        let sizes = Vec::from_iter(sizes);
+        let has_evicted = offloader.free_space(sizes[sizes.len() - 1]).await;
+        match sizes.partition_point(|size| self.blobs.check_free_space(*size).is_ok()) {
+            0 if !has_evicted => blobs.len(),
+            count => count.max(1),
+        }
+    }
+
     /// Copies every blob that replica `peer_id` describes and this one lacks. If that replica cannot
     /// deliver one, any other may. With `is_recovery`, [`Self::plan_recovery_copy`] applies.
     ///
@@ -378,13 +402,21 @@ impl Node {
                 } else {
                     self.blobs.clone()
                 };
-                if self
-                    .fetch_blobs(&directory, &blobs, vec![Source::parse(&url)])
-                    .await
-                    .is_err()
-                {
-                    let sources = self.list_sources(self.consensus.list_peer_ids());
-                    self.fetch_blobs(&directory, &blobs, sources).await?;
+                while !blobs.is_empty() {
+                    let count = if is_recovery {
+                        self.prepare_recovery_batch(&blobs).await
+                    } else {
+                        blobs.len()
+                    };
+                    let batch = Vec::from_iter(blobs.drain(..count));
+                    if self
+                        .fetch_blobs(&directory, &batch, vec![Source::parse(&url)])
+                        .await
+                        .is_err()
+                    {
+                        let sources = self.list_sources(self.consensus.list_peer_ids());
+                        self.fetch_blobs(&directory, &batch, sources).await?;
+                    }
                 }
             }
             if after.is_none() {

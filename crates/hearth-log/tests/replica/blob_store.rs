@@ -335,3 +335,15 @@ async fn no_blob_leaves_the_disk_before_the_rules_leaf() {
     fixture.wait_for_eviction(0, blob).await;
     fixture.cluster.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_probe_reports_an_offloaded_source_neither_as_present_nor_as_absent() {
+    let (mut fixture, blob) = Fixture::start_with_offloaded_source().await;
+    let absent = insert_blob(fixture.directory.path(), "absent");
+    for (blob, expected_status) in [(blob, 409), (absent, 404)] {
+        let url = format!("{}/{}", fixture.cluster.urls[0], get_blob_path(blob.id));
+        let response = fixture.cluster.http.head(url).send().await.unwrap();
+        assert_eq!(response.status(), expected_status);
+    }
+    fixture.cluster.stop().await;
+}

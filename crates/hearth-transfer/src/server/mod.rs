@@ -84,6 +84,11 @@ pub trait ServerHooks: Send + Sync + 'static {
         Box::pin(async { Fill::Missing })
     }
 
+    /// Returns whether the node keeps a copy of `id` outside the directory.
+    fn is_offloaded(&self, id: BlobId) -> bool {
+        false
+    }
+
     /// Called after a corrupt or unreadable copy was removed from the directory, or that failed.
     fn report_corruption(&self, id: BlobId) {}
 

@@ -134,11 +134,12 @@ pub(super) async fn probe_blob(
     State(server): State<Arc<BlobServer>>,
     BlobPath(id): BlobPath,
 ) -> Result<Response, HttpError> {
-    let blob = server
-        .open_blob(id)
-        .await?
-        .ok_or_else(|| HttpError::not_found(""))?;
-    Ok(create_response(blob.get_size(), Body::empty()))
+    match server.open_blob(id).await? {
+        Some(blob) => Ok(create_response(blob.get_size(), Body::empty())),
+        // That copy is unchecked, so the blob is neither known to be present nor to be lost.
+        None if server.hooks.is_offloaded(id) => Err(HttpError::new(StatusCode::CONFLICT, "")),
+        None => Err(HttpError::not_found("")),
+    }
 }
 
 pub(super) async fn get_batch(
