@@ -60,7 +60,7 @@ impl Manifest {
         let stem = self.get_key_stem(epoch);
         let content = serde_json::to_vec_pretty(self)?;
         let key = format!("{stem}.json");
-        if self.tail.is_none() || Self::read(storage, &key).await.is_err() {
+        if self.tail.is_none() || !self.has_intact_alternative(storage, &key).await? {
             storage.write_object(&key, content.as_slice()).await?;
         }
         if self.tail.is_some() {
@@ -69,6 +69,24 @@ impl Manifest {
             storage.write_object(&key, content.as_slice()).await?;
         }
         Ok(())
+    }
+
+    /// Returns whether `key` holds a manifest that differs from this one at most in its archives, and those exist.
+    async fn has_intact_alternative(
+        &self,
+        storage: &ObjectStorage,
+        key: &str,
+    ) -> anyhow::Result<bool> {
+        let Ok(other) = Self::read(storage, key).await else {
+            return Ok(false);
+        };
+        let tail_name = other.tail.as_ref().map(|tail| &tail.archive_name);
+        for name in other.archive_names.iter().chain(tail_name) {
+            if !storage.has_object(&format!("archives/{name}")).await? {
+                return Ok(false);
+            }
+        }
+        Ok(other.get_key_stem(0) == self.get_key_stem(0) && other.certificate == self.certificate)
     }
 
     async fn read(storage: &ObjectStorage, key: &str) -> anyhow::Result<Self> {
