@@ -73,8 +73,3 @@ well below the default of 128 instances, which all builds of a machine share, an
 | `deleted_file_that_only_a_socket_holds_counts_toward_the_disk_limit` | A descriptor in a socket's queue is in no process's table. |
 | `ignored_signal_does_not_shorten_a_receive_with_a_control_buffer` | The kernel has overwritten `msg_controllen` when the tracer would repeat the call. |
 | `data_file_of_a_build_dependency_is_a_need_of_a_program` | Correct programs name such files too, as in assertion messages. |
-
-## An interrupted `prlimit` applies twice
-
-`sandbox/interrupted_prlimit_applies_twice`, from an independent model-run test of [the emulated limits](../../thread-attributes.md). Under `isolated`, a signal can interrupt a notification that the tracer has
-already applied, and the repeated call returns the new limit as the old one. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` prevents that, but needs Linux 5.19.

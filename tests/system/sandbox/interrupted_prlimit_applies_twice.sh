@@ -1,5 +1,5 @@
 #!/bin/bash
-# CI: skipped, it depends on timing
+# CI: required
 # Promise: an `isolated` build's calls follow the rules of Linux (docs/sandbox.md: a limit that a process lowers "reads back and applies").
 # Trigger: a program with an interval timer exchanges a limit with `prlimit` 5,000 times.
 # Expected: each call returns the previous limit. Got: some return the new one, because the restarted call runs twice. CONTROL=1 has no timer.

@@ -88,6 +88,8 @@ pub(in crate::helper) struct SignalWatch {
     has_socket_timeouts: bool,
     call_results: CallResults,
     attributes: ThreadAttributes,
+    /// The result of each thread's current call, if that was emulated.
+    emulated_results: HashMap<Tracee, i64>,
     /// The time at which each thread began its latest call.
     call_start_times: HashMap<Tracee, Instant>,
     detached_processes: DetachedProcesses,
@@ -124,6 +126,7 @@ impl SignalWatch {
             has_socket_timeouts: false,
             call_results: CallResults::default(),
             attributes: ThreadAttributes::default(),
+            emulated_results: HashMap::new(),
             call_start_times: HashMap::new(),
             detached_processes: DetachedProcesses::default(),
             requested_threads: HashSet::new(),
@@ -222,6 +225,7 @@ impl SignalWatch {
             number if START_CALLS.contains(&number) => self.watch_new_process(caller),
             number if is_attribute_call(number) => {
                 let result = self.attributes.emulate_call(caller, number, arguments);
+                self.emulated_results.insert(caller, result);
                 self.answer_call(call.id, Some(result));
                 return None;
             }
@@ -308,6 +312,7 @@ impl SignalWatch {
         } else {
             self.restarts.remove_thread(tracee);
             self.attributes.remove_thread(tracee);
+            self.emulated_results.remove(&tracee);
             self.call_start_times.remove(&tracee);
             self.sender_queries.remove_thread(tracee);
             self.threaded_processes.remove(&tracee);
@@ -343,6 +348,11 @@ impl SignalWatch {
             let thread = Tracee(tracee.get_event_message()? as i32);
             self.attributes.rename_thread(thread, tracee);
             report_32_bit_program(tracee, &tracee.get_registers()?);
+        }
+        if let Some(result) = self.emulated_results.remove(&tracee)
+            && signal == SYSCALL_STOP_SIGNAL
+        {
+            complete_emulated_call(tracee, result)?;
         }
         self.restarts.finish_call(tracee, status)?;
         let start_time = self.call_start_times.get(&tracee).copied();
@@ -415,6 +425,16 @@ impl SignalWatch {
         }
         Ok(())
     }
+}
+
+/// A signal discards the answer to a call that has taken effect, which must therefore not start again.
+fn complete_emulated_call(tracee: Tracee, result: i64) -> io::Result<()> {
+    let mut registers = tracee.get_registers()?;
+    if registers.rax as i64 == ERESTARTSYS {
+        registers.rax = result as u64;
+        tracee.set_registers(&registers)?;
+    }
+    Ok(())
 }
 
 /// A call that waited for the listener would fail with EINTR, which programs do not expect of it.
