@@ -21,7 +21,8 @@ use crate::{ClientError, Generation, Profile, Project, Reporter};
 const PROJECT_LINK_NAME: &str = "project";
 /// A checkout's file is named `checkout-<location id>-<directory id>`.
 const CHECKOUT_PREFIX: &str = "checkout-";
-/// The hash of the lock file from which the user has moved the profile away since the last `sync`.
+/// The hash of the lock file from which the user has moved the profile away since the last `sync`. It is the
+/// target of a short symlink, which needs no block of a full disk.
 const OVERRIDDEN_LOCK_FILE_NAME: &str = "overridden-lock";
 
 impl Profile {
@@ -41,7 +42,8 @@ impl Profile {
         link.read_link().ok()
     }
 
-    /// Replaces the files of the same location, and those of the same directory under another host name.
+    /// Replaces the files of the same location. One of the same directory under another host name stays,
+    /// because a clone of the disk looks like a renamed host, and its launchers must check its lock file.
     fn add_checkout(&self, project_file: &Path) -> io::Result<()> {
         let location_id = compute_location_id(project_file)?;
         let directory_id = compute_directory_id(&project_file.with_file_name(""));
@@ -51,10 +53,12 @@ impl Profile {
         if !names.contains(&own_name) {
             write_durable(&self.get_directory().join(&own_name), b"")?;
         }
-        for name in names {
-            if name != own_name && ids.iter().any(|id| name.contains(*id)) {
-                fs_err::remove_file(self.get_directory().join(name))?;
-            }
+        let other_names = names.iter().filter(|name| **name != own_name);
+        let (replaced_names, mut other_names): (Vec<_>, Vec<_>) =
+            other_names.partition(|name| name.contains(ids[0]));
+        other_names.retain(|name| name.contains(ids[1]));
+        for name in replaced_names.iter().chain(other_names.iter().skip(1)) {
+            fs_err::remove_file(self.get_directory().join(name))?;
         }
         Ok(())
     }
@@ -87,12 +91,17 @@ impl Profile {
         }
         let location_id = compute_location_id(&project_file)?;
         let current_path = self.get_current_path();
-        if let Some(name) = names.iter().find(|name| name.contains(&location_id)) {
-            if names.len() == 1 {
+        if let Some(own_name) = names.iter().find(|name| name.contains(&location_id)) {
+            let has_own_directory =
+                |name: &&String| name.rsplit('-').next() == own_name.rsplit('-').next();
+            let deleted_names = Vec::from_iter(names.iter().filter(has_own_directory));
+            if deleted_names.len() == names.len() {
                 ignore_not_found(fs_err::remove_file(&current_path))?;
                 sync_directory(self.get_directory())?;
             }
-            fs_err::remove_file(self.get_directory().join(name))?;
+            for name in deleted_names {
+                fs_err::remove_file(self.get_directory().join(name))?;
+            }
         }
         if current_path.is_symlink() {
             reporter.report_warning(&format!(
@@ -115,9 +124,9 @@ impl Profile {
 }
 
 impl Project {
-    fn hash_lock(&self) -> io::Result<Vec<u8>> {
+    fn hash_lock(&self) -> io::Result<PathBuf> {
         let bytes = fs_err::read(self.get_lock_path())?;
-        Ok(blake3::hash(&bytes).as_bytes().to_vec())
+        Ok(hex::encode(&blake3::hash(&bytes).as_bytes()[..16]).into())
     }
 
     /// Precedes a change that the user makes to `profile` by hand, such as a rollback. If the profile
@@ -125,7 +134,7 @@ impl Project {
     pub fn override_lock(&self, profile: &Profile) -> Result<(), ClientError> {
         let generation = profile.read_current()?;
         if generation.number != 0 && self.check_generation(profile, &generation).is_ok() {
-            write_durable(&profile.get_overridden_lock_path(), &self.hash_lock()?)?;
+            replace_symlink(&profile.get_overridden_lock_path(), &self.hash_lock()?)?;
         }
         Ok(())
     }
@@ -137,7 +146,7 @@ impl Project {
         profile: &Profile,
         generation: &Generation,
     ) -> Result<(), ClientError> {
-        if let Ok(hash) = std::fs::read(profile.get_overridden_lock_path())
+        if let Ok(hash) = profile.get_overridden_lock_path().read_link()
             && self.hash_lock().is_ok_and(|own_hash| own_hash == hash)
         {
             return Ok(());

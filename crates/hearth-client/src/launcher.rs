@@ -7,14 +7,12 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::os::unix::fs::OpenOptionsExt;
-use hearth_io::fs::{PendingFile, sync_directory, write_atomic};
+use hearth_io::fs::{PendingFile, sync_directory};
 use hearth_io::remove_tree;
 
 use crate::directories::list_parsed_names;
 use crate::environment::list_file_names;
-use crate::location::{compute_location_id, is_absent};
 use crate::{PACKAGE_DIRECTORY, Profile, TreeId};
 
 /// Linux reads 256 bytes of a `#!` line, which also has the subcommand.
@@ -24,62 +22,11 @@ const DIRECT_TEMPLATE: [&[u8]; 2] = [b"#!", b" launch\n"];
 const SHELL_TEMPLATE: [&[u8]; 2] = [b"#!/bin/sh\nexec ", b" launch \"$0\" \"$@\"\n"];
 /// In the data directory, a copy of an executable that has no permanent path.
 const INTERPRETER_FILE_NAME: &str = "hearth";
-/// In the data directory, the executables that have written launchers, the newest first.
-const INTERPRETERS_FILE_NAME: &str = "interpreters";
-const MAX_INTERPRETER_COUNT: usize = 8;
-
-#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-struct InterpreterRecord {
-    location_id: String,
-    path: Vec<u8>,
-}
-
-impl InterpreterRecord {
-    fn get_path(&self) -> &Path {
-        OsStr::from_bytes(&self.path).as_ref()
-    }
-
-    fn is_deleted(&self) -> bool {
-        is_absent(self.get_path())
-            && compute_location_id(self.get_path()).is_ok_and(|id| id == self.location_id)
-    }
-}
 
 impl Profile {
-    /// Returns a launcher for this executable. In a shared home, it falls back to those of the other
-    /// machines, which may lack this one.
-    pub(crate) fn create_launcher(&self) -> io::Result<Vec<u8>> {
-        let path = self
-            .get_profiles_directory()
-            .with_file_name(INTERPRETERS_FILE_NAME);
-        // Each machine adds its record again if the file is lost.
-        let bytes = std::fs::read(&path).unwrap_or_default();
-        let old_records: Vec<InterpreterRecord> = borsh::from_slice(&bytes).unwrap_or_default();
-        let interpreter = self.select_interpreter(&old_records)?;
-        let mut records = old_records.clone();
-        records.retain(|record| !record.is_deleted());
-        if !records
-            .iter()
-            .any(|record| record.get_path() == interpreter)
-        {
-            let location_id = compute_location_id(&interpreter)?;
-            records.retain(|record| record.location_id != location_id);
-            let path = interpreter.as_os_str().as_bytes().to_vec();
-            records.insert(0, InterpreterRecord { location_id, path });
-            records.truncate(MAX_INTERPRETER_COUNT);
-        }
-        if records != old_records {
-            // The home may be read-only.
-            let _ = write_atomic(&path, &borsh::to_vec(&records)?);
-        }
-        let paths = records.iter().map(InterpreterRecord::get_path);
-        let fallbacks = Vec::from_iter(paths.filter(|path| *path != interpreter));
-        Ok(format_launcher(&interpreter, &fallbacks))
-    }
-
     /// Returns the path of this executable. If that is not permanent, returns the interpreter of
     /// existing launchers, because a packaged executable may need `/pkg` to start.
-    fn select_interpreter(&self, records: &[InterpreterRecord]) -> io::Result<PathBuf> {
+    pub(crate) fn select_interpreter(&self) -> io::Result<PathBuf> {
         let executable = std::env::current_exe()?;
         // Linux appends this to the path of a file that was replaced.
         let replacement = executable
@@ -93,8 +40,7 @@ impl Profile {
             .filter_map(|profile| profile.read_interpreter());
         let mut candidates = std::iter::once(executable)
             .chain(replacement)
-            .chain(existing)
-            .chain(records.iter().map(|record| record.get_path().to_owned()));
+            .chain(existing);
         match candidates.find(|path| is_permanent_file(path)) {
             Some(path) => Ok(path),
             None => self.copy_executable(),
@@ -128,27 +74,9 @@ fn is_permanent_file(path: &Path) -> bool {
 }
 
 /// Returns a script that passes its own path and its arguments to `hearth launch`.
-fn format_launcher(executable: &Path, fallbacks: &[&Path]) -> Vec<u8> {
+pub(crate) fn format_launcher(executable: &Path) -> Vec<u8> {
     let path = executable.as_os_str().as_bytes();
-    if !fallbacks.is_empty() {
-        let mut script = b"#!/bin/sh\n".to_vec();
-        for path in [executable].iter().chain(fallbacks) {
-            let word = quote_shell_word(path.as_os_str());
-            script.extend(
-                [
-                    &b"test -x "[..],
-                    &word,
-                    b" && exec ",
-                    &word,
-                    SHELL_TEMPLATE[1],
-                ]
-                .concat(),
-            );
-        }
-        script.extend(b"echo \"$0: cannot find hearth; run 'hearth env'\" >&2; exit 127\n");
-        script
-    } else if path.len() <= MAX_INTERPRETER_PATH_BYTES && !path.iter().any(u8::is_ascii_whitespace)
-    {
+    if path.len() <= MAX_INTERPRETER_PATH_BYTES && !path.iter().any(u8::is_ascii_whitespace) {
         // This form needs no shell, which would also drop variables with unusual names.
         DIRECT_TEMPLATE.join(path)
     } else {
@@ -156,7 +84,7 @@ fn format_launcher(executable: &Path, fallbacks: &[&Path]) -> Vec<u8> {
     }
 }
 
-/// The inverse of [`format_launcher`] without fallbacks.
+/// The inverse of [`format_launcher`].
 fn parse_launcher(script: &[u8]) -> Option<PathBuf> {
     let strip_template =
         |[prefix, suffix]: [&[u8]; 2]| script.strip_prefix(prefix)?.strip_suffix(suffix);
@@ -222,7 +150,7 @@ mod tests {
     #[test]
     fn both_forms_of_a_launcher_round_trip() {
         for path in ["/bin/hearth", "/a b/hearth", "/it's ''moved'"].map(Path::new) {
-            assert_eq!(parse_launcher(&format_launcher(path, &[])).unwrap(), path);
+            assert_eq!(parse_launcher(&format_launcher(path)).unwrap(), path);
         }
     }
 }

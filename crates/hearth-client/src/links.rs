@@ -16,7 +16,7 @@ use hearth_io::remove_tree;
 
 use crate::environment::{has_directory, list_file_names};
 use crate::flush::sync_link_tree;
-use crate::launcher::write_launchers;
+use crate::launcher::{format_launcher, write_launchers};
 use crate::owner::OwnerGuard;
 use crate::removal::{move_or_remove, remove_tombstone};
 use crate::search_paths::{
@@ -81,7 +81,7 @@ impl Profile {
         let store = self.get_store();
         let manifest = &generation.manifest;
         let directory = self.get_generation_path(generation.number);
-        let launcher = self.create_launcher()?;
+        let launcher = format_launcher(&self.select_interpreter()?);
         let _owner = OwnerGuard::acquire(&directory);
         let _lock = DirectoryLock::acquire_blocking(&directory)?;
         let programs = manifest.list_programs_of(&store, |_| true);

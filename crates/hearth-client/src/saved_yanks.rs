@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
-use hearth_core::{ChannelName, PackageName};
+use hearth_core::{ChannelName, NetworkId, PackageName};
 use hearth_io::fs::{ignore_not_found, write_durable};
 use hearth_verify::{Freshness, UnseenYanks, VerifiedGraph};
 
-use crate::state::get_state_directory;
-use crate::{Client, ClientError};
+use crate::state::{get_state_directory, read_verified_state};
+use crate::{Client, ClientError, Directories};
 
 const FILE_NAME: &str = "unseen-yanks.json";
 
@@ -79,23 +79,41 @@ impl SavedYanks {
 }
 
 impl Client {
-    /// Fails if the log has reported a yank of one of `names` that no source has shown. Whoever adds a
-    /// package without a query must check this beside the verified yanks.
+    /// Fails if the log has reported a yank that no source has shown, and that may be of one of the
+    /// `versions`. Whoever adds a package without a query must check this beside the verified yanks.
     pub fn check_saved_yanks<'a>(
         &self,
         channel: &ChannelName,
-        mut names: impl Iterator<Item = &'a PackageName>,
+        versions: impl Iterator<Item = (&'a PackageName, &'a str)>,
     ) -> Result<(), ClientError> {
         let network = self.get_genesis().compute_network_id();
-        let saved = SavedYanks::read(&get_state_directory(self.get_directories(), &network))?;
-        let Some(packages) = saved.0.get(channel) else {
-            return Ok(());
-        };
-        match names.find(|name| packages.contains_key(*name)) {
-            Some(name) => Err(ClientError::UnseenYank(name.clone())),
+        let names = list_uncovered_packages(self.get_directories(), &network, channel, versions)?;
+        match names.into_iter().next() {
+            Some(name) => Err(ClientError::UnseenYank(name)),
             None => Ok(()),
         }
     }
+}
+
+/// Returns the packages among `versions` with a saved yank that the verified advisories do not cover.
+pub(crate) fn list_uncovered_packages<'a>(
+    directories: &Directories,
+    network: &NetworkId,
+    channel: &ChannelName,
+    versions: impl Iterator<Item = (&'a PackageName, &'a str)>,
+) -> Result<Vec<PackageName>, ClientError> {
+    let saved = SavedYanks::read(&get_state_directory(directories, network))?;
+    let Some(packages) = saved.0.get(channel) else {
+        return Ok(Vec::new());
+    };
+    let advisories = read_verified_state(directories, network)?.advisories;
+    let uncovered_versions = versions.filter(|(name, version)| {
+        let mut yanks = packages.get(*name).into_iter().flatten();
+        yanks.any(|(index, log_size)| {
+            !advisories.covers_yank(channel, name, Some(version), *index, *log_size)
+        })
+    });
+    Ok(uncovered_versions.map(|(name, _)| name.clone()).collect())
 }
 
 fn is_relevant(graph: &VerifiedGraph, name: &PackageName) -> bool {

@@ -13,6 +13,8 @@ use crate::{PACKAGE_DIRECTORY, Store, ViewPackage};
 
 /// Linux limits a variable to 128 KiB. The rest is for the inherited directories.
 const MAX_LISTED_BYTES: usize = 64 << 10;
+/// The limit where no union can be written.
+const MAX_COMPLETE_BYTES: usize = 124 << 10;
 /// The search paths of build tools, each with the subdirectories of a prefix that it lists.
 pub(crate) const BUILD_SEARCH_PATHS: [(&str, &[&str]); 5] = [
     ("CMAKE_PREFIX_PATH", &[""]),
@@ -32,20 +34,25 @@ pub struct SearchPath {
     pub paths: Vec<PathBuf>,
     /// All directories in name order, if `paths` cannot hold them, and otherwise none.
     union_sources: Vec<PackageEntry>,
+    /// All directories, if they fit in a variable without a union.
+    pub(crate) complete_paths: Option<Vec<PathBuf>>,
 }
 
 impl SearchPath {
     fn new(variable: &'static str, mut entries: Vec<PackageEntry>) -> Self {
         let mut paths = Vec::new();
+        let mut complete_paths = Vec::new();
         let mut listed_bytes = 0;
         let mut is_complete = true;
         for entry in &entries {
             let path = Path::new(PACKAGE_DIRECTORY).join(&entry.view_path);
             listed_bytes += path.as_os_str().len() + 1;
+            // `components` drops the slash that joining an empty subdirectory leaves.
+            let path = PathBuf::from_iter(path.components());
+            complete_paths.push(path.clone());
             // Only the program can resolve a symlink, so a union cannot hold its files.
             if listed_bytes <= MAX_LISTED_BYTES || entry.store_path.is_symlink() {
-                // `components` drops the slash that joining an empty subdirectory leaves.
-                paths.push(path.components().collect());
+                paths.push(path);
             } else {
                 is_complete = false;
             }
@@ -57,6 +64,7 @@ impl SearchPath {
             variable,
             paths,
             union_sources: entries,
+            complete_paths: (listed_bytes <= MAX_COMPLETE_BYTES).then_some(complete_paths),
         }
     }
 
@@ -189,6 +197,12 @@ mod tests {
                 .iter()
                 .any(SearchPath::needs_union)
         );
+        let count_complete_paths = |tree_count: usize| {
+            let search_paths = list_search_paths(&[], &trees[..tree_count]);
+            let long_path = search_paths.into_iter().find(SearchPath::needs_union);
+            long_path.unwrap().complete_paths.map(|paths| paths.len())
+        };
+        assert_eq!([1000, 1500].map(count_complete_paths), [Some(1000), None]);
         let mut search_paths = list_search_paths(&[], &trees);
         search_paths.retain(|each| !each.paths.is_empty());
         assert_eq!(search_paths.len(), 2);

@@ -213,7 +213,8 @@ impl SharedEvidence {
         })
         .await;
         if !check_queries.is_empty() {
-            requests.extend(check_queries.into_iter().map(create_request));
+            // The latest release needs its checks, so no limit may omit them for earlier releases.
+            requests.splice(..0, check_queries.into_iter().map(create_request));
             copy = PartialCopy::fetch_ranges(http, source, requests, Some(&copy)).await?;
         }
         let head_verifier = head_verifier.clone();

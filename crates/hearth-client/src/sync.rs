@@ -212,8 +212,8 @@ impl Client {
                 .packages
                 .iter()
                 .filter(|(id, _)| !current.contains_key(id));
-            let names = added.map(|(_, package)| &package.name);
-            !options.allows_yanked && self.check_saved_yanks(&lock.channel, names).is_err()
+            let versions = added.map(|(_, package)| (&package.name, &*package.version));
+            !options.allows_yanked && self.check_saved_yanks(&lock.channel, versions).is_err()
         };
         for profile in [own_profile.profile.clone()]
             .into_iter()

@@ -10,7 +10,7 @@ use hearth_io::fs::ignore_not_found;
 use hearth_verify::{ClientState, ClosurePackage};
 use serde::{Deserialize, Serialize};
 
-use crate::saved_yanks::SavedYanks;
+use crate::saved_yanks::list_uncovered_packages;
 use crate::state::{StateDirectory, get_state_directory};
 use crate::{
     ClientError, Directories, InstalledPackage, InstalledRoot, Manifest, Profile,
@@ -78,19 +78,20 @@ pub fn read_unseen_yanks(
     let Some(network) = read_trusted_network(directories)? else {
         return Ok(BTreeSet::new());
     };
-    let saved = SavedYanks::read(&get_state_directory(directories, &network))?;
     let mut names = BTreeSet::new();
-    for (channel, packages) in &saved.0 {
+    for channel in BTreeSet::from_iter(manifest.roots.values().map(|root| &root.channel)) {
         let roots = manifest.roots.iter();
-        for package in
-            manifest.list_closure_packages(roots.filter(|(_, root)| root.channel == *channel))
-        {
-            names.extend(
-                packages
-                    .contains_key(&package.name)
-                    .then(|| package.name.clone()),
-            );
-        }
+        let packages =
+            manifest.list_closure_packages(roots.filter(|(_, root)| root.channel == *channel));
+        let versions = packages
+            .into_iter()
+            .map(|each| (&each.name, &*each.version));
+        names.extend(list_uncovered_packages(
+            directories,
+            &network,
+            channel,
+            versions,
+        )?);
     }
     Ok(names)
 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
@@ -33,6 +34,8 @@ const HASH_BYTES: u64 = size_of::<Hash>() as u64;
 const GROUP_BYTES: u64 = HASH_BYTES << HASH_LEVEL_HEIGHT;
 /// Bounds the processor time that the local network can take from a peer.
 const MAX_ASSEMBLY_COUNT: usize = 2;
+/// A copy starts no further earlier release after this long. The next one has its ranges, and so gets further.
+const EARLIER_RELEASES_TIMEOUT: Duration = Duration::from_secs(20);
 
 type RangeKey = (FileName, u64, u64);
 
@@ -159,8 +162,12 @@ fn visit_request(snapshot: &mut Snapshot, mut request: BundleRequest) -> Result<
     }
 }
 
-/// Visits each request for a latest release, and as many others as half of the remaining reads allow.
-fn visit_requests(snapshot: &mut Snapshot, requests: &[BundleRequest]) -> Result<(), ReadError> {
+/// Visits each request for a latest release, and as many others as `timeout` and half of the remaining reads allow.
+fn visit_requests(
+    snapshot: &mut Snapshot,
+    requests: &[BundleRequest],
+    timeout: Duration,
+) -> Result<(), ReadError> {
     let (latest_requests, other_requests): (Vec<_>, Vec<_>) = requests
         .iter()
         .partition(|request| request.release_sequence.is_none());
@@ -169,8 +176,10 @@ fn visit_requests(snapshot: &mut Snapshot, requests: &[BundleRequest]) -> Result
     }
     let reserved_bytes = snapshot.remaining_bytes / 2;
     snapshot.remaining_bytes -= reserved_bytes;
+    let start_time = Instant::now();
     let result = other_requests
         .into_iter()
+        .take_while(|_| start_time.elapsed() < timeout)
         .try_for_each(|request| visit_request(snapshot, request.clone()));
     snapshot.remaining_bytes += reserved_bytes;
     match result {
@@ -271,7 +280,7 @@ impl PartialCopy {
             }),
         });
         let mut snapshot = Snapshot::new(recorder.clone(), head, Arc::default());
-        visit_requests(&mut snapshot, requests)?;
+        visit_requests(&mut snapshot, requests, EARLIER_RELEASES_TIMEOUT)?;
         visit_rosters(&mut snapshot)?;
         let recent_indexes = (size.saturating_sub(MAX_LAG_LEAF_COUNT + 1)..size)
             .step_by(1 << HASH_LEVEL_HEIGHT)
@@ -400,6 +409,25 @@ mod tests {
             copy.assemble_bundle(&request),
             Err(ReadError::Behind { .. })
         ));
+    }
+
+    #[test]
+    fn the_timeout_omits_earlier_releases_and_never_the_latest() {
+        let mut log = TestLog::new(4, DrawPolicy::DEFAULT);
+        log.publish_release(&[create_recipe("old", &[])]);
+        log.publish_release(&[create_recipe("new", &[])]);
+        let directory = tempfile::tempdir().unwrap();
+        log.write_mirror(directory.path());
+        let mut requests = ["new", "old"].map(|name| create_request(&log, &[name.to_owned()]));
+        requests[1].release_sequence = Some(1);
+        let count_leaves = |requests: &[BundleRequest], timeout| {
+            let mut snapshot = Snapshot::open(directory.path()).unwrap();
+            visit_requests(&mut snapshot, requests, timeout).unwrap();
+            snapshot.leaf_locations.len()
+        };
+        let latest_count = count_leaves(&requests[..1], Duration::MAX);
+        assert_eq!(count_leaves(&requests, Duration::ZERO), latest_count);
+        assert!(count_leaves(&requests, Duration::MAX) > latest_count);
     }
 
     #[tokio::test]

@@ -42,36 +42,53 @@ impl KnownAdvisories {
             .map(|(_, advisory)| advisory)
             .filter(|advisory| advisory.is_yanked)
     }
-}
 
-impl VerifiedGraph {
-    /// Returns the leaf index and the version of each verified advisory of `package`.
-    fn list_known_advisories(&self, package: &PackageName) -> impl Iterator<Item = (u64, &str)> {
-        let first_key = (self.release.channel.clone(), package.clone(), String::new());
-        let advisories = self.known_advisories.0.range(first_key..);
-        advisories
-            .take_while(move |((channel, name, _), _)| {
-                *channel == self.release.channel && name == package
-            })
+    /// Returns the leaf index and the version of each advisory of `package`.
+    fn list_indexes(
+        &self,
+        channel: &ChannelName,
+        package: &PackageName,
+    ) -> impl Iterator<Item = (u64, &str)> {
+        let first_key = (channel.clone(), package.clone(), String::new());
+        self.0
+            .range(first_key..)
+            .take_while(move |(key, _)| (&key.0, &key.1) == (channel, package))
             .filter_map(|((_, _, version), (index, _))| Some(((*index)?, version.as_str())))
     }
 
+    /// Whether the yank at `leaf_index`, which was current at `log_size`, is known or cannot decide about
+    /// `own_version` of `package`, because that version has a later advisory. A later checkpoint or an
+    /// advisory of another version proves neither.
+    pub fn covers_yank(
+        &self,
+        channel: &ChannelName,
+        package: &PackageName,
+        own_version: Option<&str>,
+        leaf_index: u64,
+        log_size: u64,
+    ) -> bool {
+        self.list_indexes(channel, package).any(|(index, version)| {
+            index == leaf_index || index >= log_size.max(leaf_index) && Some(version) == own_version
+        })
+    }
+}
+
+impl VerifiedGraph {
     /// Whether a verified advisory of `package` is at `leaf_index`.
     pub fn has_advisory(&self, package: &PackageName, leaf_index: u64) -> bool {
-        self.list_known_advisories(package)
+        self.known_advisories
+            .list_indexes(&self.release.channel, package)
             .any(|(index, _)| index == leaf_index)
     }
 
-    /// Whether the yank at `leaf_index`, which was current at `log_size`, is known or cannot decide about
-    /// this graph's version of `package`, because that version has a later advisory. A later checkpoint
-    /// or an advisory of another version proves neither.
+    /// [`KnownAdvisories::covers_yank`] for this graph's version of `package`.
     pub fn covers_yank(&self, package: &PackageName, leaf_index: u64, log_size: u64) -> bool {
         let own_version = self
             .get_package(package)
             .map(|each| each.recipe.version.as_str());
-        self.list_known_advisories(package).any(|(index, version)| {
-            index == leaf_index || index >= log_size.max(leaf_index) && Some(version) == own_version
-        })
+        let channel = &self.release.channel;
+        self.known_advisories
+            .covers_yank(channel, package, own_version, leaf_index, log_size)
     }
 
     /// Adds `known` to the advisories of the bundle, and recomputes [`Self::advisories`].

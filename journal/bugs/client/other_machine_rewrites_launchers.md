@@ -6,8 +6,7 @@
 
 **Cause.** A launcher named one executable, and a different path counted as a move.
 
-**Fix.** The home records each path with its [location](../../collection-proofs.md#projects). A path is dropped once it is deleted or succeeded there, and while several remain, a launcher tries each. A copy of the executable in the home was rejected, because machines with different versions would keep replacing it.
+**Fix, undone.** In bdc6f33e the home recorded each machine's path, and a launcher tried each through `/bin/sh`. That [dropped variables](second_executable_drops_variables.md) and
+[waited for hung mounts](hung_mount_of_earlier_executable_stops_commands.md) on single machines, which was worse. A copy of the executable in the home was rejected, because machines with different versions would keep replacing it.
 
-**Cost.** With several paths, each start passes through `/bin/sh`. That includes one machine with executables on two disks or below two entries of `/`.
-
-**Test.** The script of this name.
+**Test.** The script of this name, as an expected failure.

@@ -6,6 +6,6 @@
 
 **Cause.** One checkout had two [records](../../collection-proofs.md#projects), and no machine could prove the first one deleted.
 
-**Fix.** A record also names the inode and creation time of the project's directory, and `sync` and `gc` replace an earlier record of that directory. The name stays in the location, because containers often have no machine id.
+**Fix.** A record also names the inode and creation time of the project's directory, and `gc` takes all records of that directory for one checkout. The name stays in the location, because containers often have no machine id.
 
 **Test.** The script of this name.

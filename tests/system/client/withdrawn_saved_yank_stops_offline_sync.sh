@@ -1,5 +1,5 @@
 #!/bin/bash
-# CI: skipped, its result under load is not known
+# CI: required
 # Promise: C8; docs/evidence.md: after the log's report of a yank, "the client keeps refusing until a source shows that yank or an advisory
 #   of the version to install that was logged after the report". A sync of packages that another profile has needs no network.
 # Trigger: an install saves the log's report of a yank. The yank is withdrawn, and a later copy of a mirror shows that while the log is

@@ -120,11 +120,14 @@ pub async fn check_apt_files(
                 // Each file was verified when it was downloaded, and an offline upgrade must work.
                 Err(ClientError::Evidence(FetchError::Unavailable(_))) => {
                     check_known_yanks(&client, channel, &history, releases.values().flatten())?;
-                    let names = releases
-                        .values()
-                        .flatten()
-                        .map(|(output, _)| &output.package);
-                    client.check_saved_yanks(channel, names)?;
+                    let versions = releases.values().flatten().map(|(output, build)| {
+                        let offer = build.offer.as_ref();
+                        (
+                            &output.package,
+                            offer.map_or("", |offer| &offer.recipe_version),
+                        )
+                    });
+                    client.check_saved_yanks(channel, versions)?;
                     warnings.push(format!(
                         "no source of {channel} answered, so a cached file may have been yanked"
                     ));
