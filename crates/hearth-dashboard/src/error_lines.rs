@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
 use hearth_core::{ActionId, BlobRef, Outcome};
-use hearth_inspect::{extract_error_line, fetch_log};
+use hearth_inspect::{extract_error_line, fetch_log, normalize_error_line};
 use hearth_store::{Key, StoreError};
 use tokio::task::block_in_place;
 use tokio::time::timeout;
@@ -28,8 +28,16 @@ pub(crate) type FailedActions = HashSet<ActionId>;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct ErrorLine {
     pub(crate) text: String,
-    /// Part of the stored format. It is written empty, and never read.
-    unused: String,
+    /// The normalized `text`. It is part of the stored format, and is not read.
+    cause: String,
+}
+
+impl ErrorLine {
+    fn new(log: &str) -> Self {
+        let text = extract_error_line(log);
+        let cause = normalize_error_line(&text);
+        Self { text, cause }
+    }
 }
 
 #[derive(BorshSerialize)]
@@ -82,10 +90,7 @@ fn list_unread_logs(state: &LogState, action: ActionId) -> Result<Vec<BlobRef>, 
 async fn store_error_line(dashboard: &Dashboard, action: ActionId) -> Result<(), StoreError> {
     for log in dashboard.read_state(|state| list_unread_logs(state, action))? {
         if let Ok(Ok(log)) = timeout(DOWNLOAD_TIMEOUT, fetch_log(&dashboard.fetcher, log)).await {
-            let row = ErrorLine {
-                text: extract_error_line(&log),
-                unused: String::new(),
-            };
+            let row = ErrorLine::new(&log);
             block_in_place(|| {
                 ErrorLineKey(action).write_row(dashboard.state.write().get_store_mut(), &row)
             });
@@ -126,5 +131,18 @@ pub(crate) async fn download_error_lines(dashboard: &Dashboard) -> Result<(), St
             result?;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_cause_tells_different_errors_apart() {
+        let logs = ["error: no zlib.h", "error: no zlib.h", "error: no linker"];
+        let [first, same, other] = logs.map(|log| ErrorLine::new(log).cause);
+        assert_eq!(first, same);
+        assert_ne!(first, other);
     }
 }

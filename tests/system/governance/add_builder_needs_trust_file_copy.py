@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, its result under load is not known
+# CI: required
 """Promise: S17 (`add-builder` adds a machine), docs/operators.md (`trust_file` names the network's trust file).
 
 Trigger: the directory has a configuration whose `trust_file` is a shared file elsewhere, as a provisioning tool writes it.

@@ -17,6 +17,12 @@ pub(crate) const DATA_DIRECTORY_NAME: &str = "data";
 const KEY_FILE_NAME: &str = "node.key";
 pub(crate) const TRUST_FILE_NAME: &str = "trust.toml";
 
+#[derive(serde::Deserialize)]
+struct TrustSetting {
+    #[serde(default, deserialize_with = "hearth_io::deserialize_path")]
+    trust_file: Option<PathBuf>,
+}
+
 #[derive(Debug)]
 pub(crate) struct NodeDirectory {
     pub path: PathBuf,
@@ -66,12 +72,20 @@ impl NodeDirectory {
 
     /// Returns whether the directory has a configuration, and fails if that is of another network.
     pub(crate) fn check_existing_config(&self, genesis: &Charter) -> anyhow::Result<bool> {
-        let has_config = self.path.join(CONFIG_FILE_NAME).exists();
-        if has_config && read_trust_file(&self.path.join(TRUST_FILE_NAME))? != *genesis {
+        let config_path = self.path.join(CONFIG_FILE_NAME);
+        if !config_path.exists() {
+            return Ok(false);
+        }
+        let TrustSetting { trust_file } = hearth_io::load_toml(&config_path)?;
+        // A machine that is still to be provisioned may lack the file.
+        let trust_path = trust_file.map(|path| self.path.join(path));
+        if let Some(path) = trust_path.filter(|path| path.exists())
+            && read_trust_file(&path)? != *genesis
+        {
             let error = anyhow::anyhow!("{} holds a node of another network", self.path.display());
             return Err(ExitStatus::InvalidInput.wrap_with_hint(error, "name a new directory"));
         }
-        Ok(has_config)
+        Ok(true)
     }
 
     /// Writes the configuration and a copy of the trust file.
