@@ -666,7 +666,8 @@ async fn a_head_whose_last_leaf_is_lost_does_not_replace_the_synced_head() {
     let (mut log, _) = build_pair(4);
     let directory = write_mirror(&log);
     let get_path = |name| directory.path().join("evidence").join(name);
-    let (synced_head, synced_size) = (std::fs::read(get_path("head")).unwrap(), log.leaves.len());
+    let synced_head = std::fs::read(get_path("head")).unwrap();
+    let synced_size = log.leaves.len();
     std::fs::write(get_path("synced-head"), &synced_head).unwrap();
     log.delegate_key(OperatorId(0));
     log.write_mirror(directory.path());
