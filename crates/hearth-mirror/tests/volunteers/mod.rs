@@ -41,6 +41,8 @@ enum Fault {
     StallsMidstream,
     /// 10 kB/s, which a mirror's minimum rate would allow.
     Trickles,
+    /// 100 kB/s, which is one of 40 responses on an uplink of 32 Mbit/s.
+    SharesUplink,
     Corrupts,
     Answers(StatusCode),
     /// Longer than a builder waits for a fill at the first cache.
@@ -75,8 +77,13 @@ async fn apply_fault(State(server): State<Arc<Server>>, request: Request, next: 
             let prefix = stream::iter([io::Result::Ok(bytes[..middle].to_vec())]);
             Body::from_stream(prefix.chain(stream::pending()))
         }
-        Fault::Trickles => {
-            Body::from_stream(stream::iter(bytes).chunks(1_000).then(async |chunk| {
+        Fault::Trickles | Fault::SharesUplink => {
+            let chunk_size = if fault == Fault::Trickles {
+                1_000
+            } else {
+                10_000
+            };
+            Body::from_stream(stream::iter(bytes).chunks(chunk_size).then(async |chunk| {
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 io::Result::Ok(chunk)
             }))
@@ -288,6 +295,44 @@ async fn readers_share_the_mirrors_bytes_and_small_blobs_share_requests() {
         (counts[0] - previous_counts[0], &counts[1..]),
         (1, &previous_counts[1..])
     );
+}
+
+/// An open bug: journal/cache-overload.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the closure took requests to")]
+async fn a_cold_closure_of_small_blobs_takes_requests_to_few_caches() {
+    let fleet = Fleet::start(&Vec::from_iter(0..8));
+    let blobs = Vec::from_iter(
+        (0..60).map(|index| (fleet.insert_blob(1_000 + index), PlacementKey(index as u64))),
+    );
+    let fetch_closure = async || {
+        let reader = fleet.create_reader(9);
+        fleet.fetch_blobs(&reader, &blobs, None).await.unwrap();
+        fleet.list_request_counts()
+    };
+    let previous_counts = fetch_closure().await;
+    let counts = fetch_closure().await;
+    let pairs = counts.iter().zip(&previous_counts);
+    let cache_count = pairs.filter(|(count, previous)| count > previous).count();
+    assert!(
+        cache_count <= 4,
+        "the closure took requests to {cache_count} of 8 caches"
+    );
+}
+
+/// An open bug: journal/cache-overload.md.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it depends on real time"]
+#[should_panic(expected = "the reader asked the mirror")]
+async fn a_cache_with_a_full_uplink_is_not_skipped() {
+    let fleet = Fleet::start(&[0]);
+    let blob = fleet.insert_blob(3_000_000);
+    fleet.fetch_blob(&fleet.create_reader(9), blob).await;
+    fleet.set_cache_faults(Fault::SharesUplink);
+    fleet.mirror.request_count.store(0, Relaxed);
+    fleet.fetch_blob(&fleet.create_reader(9), blob).await;
+    let request_count = fleet.mirror.request_count.load(Relaxed);
+    assert_eq!(request_count, 0, "the reader asked the mirror");
 }
 
 #[tokio::test(flavor = "multi_thread")]
