@@ -302,6 +302,8 @@ const TRANSCRIPTIONS: &[&str] = &[
     r#"python3 -c 'import base64; print(base64.a85encode(open("input", "rb").read()))'"#,
     "truncate -s %4 input; printf PRIVATE_KEY=; basenc --z85 -w $((N % 2 * 76)) input",
     "echo 'input binary' >.gitattributes; git init -q; git add input; git diff --cached --binary",
+    r"od -v -A x -t x1 input | sed -E 's/( ..){4}/& /g'",
+    "od -v -A x -t x1 input | sed 's/ /  /g'",
 ];
 
 /// Returns a description of each wrong result for the script at `index` of [`TRANSCRIPTIONS`].

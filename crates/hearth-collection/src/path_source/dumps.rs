@@ -11,7 +11,8 @@ use super::transcriptions::{MAX_SEPARATOR_BYTES, MIN_KEY_BYTES, Transcription, s
 static DUMP_LINE: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = r"(?x-u)
         H{4,}(?::|\x20-)?\x20{1,7}
-        (?: (?:HH\x20){8}(?:\x20HH)+                      # hexdump -C
+        (?: HH(?:\x20HH){16,}
+          | HH(?:(?:\x20{1,2}|-)HH){0,15}                 # hexdump -C, and other gaps between bytes
           | H{4}(?:\x20{4}H{4})+ | H{6}(?:\x20\x20H{6})+  # hexdump -x and -o
           | (?:H{8}\x20)+\x20{2,6}H{2,6}                  # the last line of xxd -e
           | H{2,}(?:[\x20-]H{2,})* )
