@@ -238,6 +238,13 @@ impl Search<'_> {
                 self.scan_member(b"", &mut attribute.value_bytes())?;
             }
         }
+        if entry.header().entry_type().is_gnu_sparse() && entry.size() > self.remaining_bytes.get()
+        {
+            // Its holes would use up the limit, so only its stored bytes are searched.
+            self.secrets.exceeds_limits = true;
+            let stored_bytes = entry.header().entry_size().unwrap_or(0);
+            return self.scan_member(&name, &mut archive.into_inner().take(stored_bytes));
+        }
         self.scan_member(&name, &mut entry)
     }
 
@@ -443,5 +450,38 @@ impl Search<'_> {
             self.report_error(error.map(io::Error::other));
         }
         Ok(members)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sparse_member_beyond_the_limit_hides_no_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let key_path = directory.path().join("key");
+        hearth_io::key_file::write_key_file(&key_path, &hearth_core::SecretKey::generate())
+            .unwrap();
+        let key = fs_err::read(key_path).unwrap();
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+        encoder.write_all(&key.repeat(10)).unwrap();
+        let compressed_key = encoder.finish().unwrap();
+        for contents in [[&compressed_key[..], b"other"], [b"other", &compressed_key]] {
+            let mut builder = tar::Builder::new(Vec::new());
+            for content in contents {
+                let mut header = tar::Header::new_gnu();
+                header.set_entry_type(tar::EntryType::GNUSparse);
+                header.set_size(content.len() as u64);
+                let fields = header.as_gnu_mut().unwrap();
+                fields.set_real_size(MAX_DECODED_BYTES + content.len() as u64);
+                fields.sparse[0].set_offset(MAX_DECODED_BYTES);
+                fields.sparse[0].set_length(content.len() as u64);
+                builder.append_data(&mut header, "member", content).unwrap();
+            }
+            let archive = builder.into_inner().unwrap();
+            let secrets = scan_file("sparse.tar".as_ref(), &archive[..]).unwrap();
+            assert!(secrets.exceeds_limits && secrets.has_hearth_key);
+        }
     }
 }
