@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 # Promise O20: after an accepted loss, a follower that holds lost entries fails /health and never resets itself.
 # Trigger: a mirror holds 20 yanks that an accepted loss gave up. It restarts with the last byte of evidence/head and evidence/synced-head missing,
 # and with one flipped bit in its first leaf.
