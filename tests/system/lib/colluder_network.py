@@ -27,7 +27,7 @@ class ColluderNetwork(MockedNetwork):
         if not wait_until(lambda: self.fetch_verdict(self.leader_name, action_id) == "accepted", 30):
             raise RuntimeError(f"action {action_id.hex()} is not accepted after 30 s")
 
-    def accept_application(self, dependencies=()):
+    def bind_application(self, dependencies=()):
         """`dependencies` are published, and each has `self.blob` as its accepted output `out`."""
         application = Package("application", dependencies=[each.name for each in dependencies])
         self.publish_packages("stable", [*dependencies, application])
@@ -35,6 +35,9 @@ class ColluderNetwork(MockedNetwork):
         self.schedule_actions([(application.compute_derivation_id(each.compute_derivation_id() for each in dependencies), action_id)])
         self.append_submissions([self.sign_record(key, action_id, [("out", self.blob)]) for key in self.honest_keys])
         self.wait_until_accepted(action_id)
+
+    def accept_application(self, dependencies=()):
+        self.bind_application(dependencies)
         if (result := self.install_application("first")).returncode:
             raise RuntimeError(f"the first install gave {summarize_result(result)}")
 

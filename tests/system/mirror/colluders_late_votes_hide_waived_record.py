@@ -14,7 +14,7 @@ from colluder_network import ColluderNetwork
 from core_network import Package
 from operator_network import IS_CONTROL, exit_with, summarize_result
 
-ACTION_COUNT, OUTPUT_COUNT, WAIVED_ID = 16, 240, 100
+ACTION_COUNT, OUTPUT_COUNT, WAIVED_ID = int(os.environ.get("ACTION_COUNT", "16")), 240, 100
 
 
 def create_blob():

@@ -21,7 +21,7 @@ fleet = json.load(open('workload/fleet.json'))
 operator = fleet['operators'][0]
 machine = dict(operator['machines'][0], slots=2, speed=1, download_mbit_s=1000, upload_mbit_s=1000, serves_cache=False)
 fleet['operators'] = [dict(operator, name=f'operator-{index}', machines=[dict(machine, name=f'machine-{index}')]) for index in range(25)]
-fleet['mirror_mbit_s'] = 1.2 if os.environ.get('CONTROL') == '1' else 0.12
+fleet['mirror_mbit_s'] = 1.2 if os.environ.get('CONTROL') == '1' else float(os.environ.get('MIRROR_MBIT_S', '0.12'))
 json.dump(fleet, open('workload/fleet.json', 'w'))
 PYTHON
 if ! timeout 270 hearth-bench run workload --policy three --replica-count 1 --scheduler-count 1 --report report.json >/dev/null 2>run.log; then

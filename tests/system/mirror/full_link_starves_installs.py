@@ -5,6 +5,7 @@
 # CONTROL=1 has 2 builders.
 # Tier: timed
 import http.client
+from nginx_server import start_nginx
 from package_devnet import *
 
 LINK_BYTES_PER_SECOND = 2_000_000
@@ -44,6 +45,8 @@ def check_case(network):
     (blob_id,) = network.install_in_new_home("tool").blob_ids
     require(wait_until(lambda: len(network.list_holders(blob_id)) == 3, 20), "the output has fewer than 3 copies")
     url = network.urls["mirror-0"]
+    if os.environ.get("BUFFERING_PROXY"):
+        url = start_nginx(network, 9200, f"proxy_pass {url}; proxy_http_version 1.1;")
     port = int(url.rsplit(":", 1)[1])
     home = network.create_home("--no-mirrors", f"--source={url}")
     limit_link(port)
