@@ -164,7 +164,7 @@ the correction reviewed each.
 | Seed | Failure | Correction |
 |---|---|---|
 | 103 | The final read met a bit that the last fault had flipped. The replica refused, rebuilt its index in 0.7 s and answered again about 6 s after healing | The check retries until P3's 30 s have passed (a6d0cca) |
-| 110 | An accepted output was on no mirror and was not rebuilt. No release resolves to its action, so the planner cannot find its recipe | The product is unchanged, and the manual's promise now covers only a release's outputs. The check exempts the others only if no mirror holds them (9841053) |
+| 110 | An accepted output was on no mirror and was not rebuilt. No release resolves to its action, so the planner cannot find its recipe | The product is unchanged, and the manual's promise now covers only a release's outputs. The check exempts the others only if no mirror holds them (9841053). A later attempt did not repeat it: `mirror/unresolved_output_is_rebuilt` deletes the accepted output of a wrong speculation from every mirror and builder, and it was rebuilt in both runs. By reading, only an action of format 1 lacks its recipe now |
 
 On the final code, 601a0de, a further model ran seeds 103, 108, 110 and 112 with `--partitions`, and all passed. It found three
 gaps in 9841053: the devnet's own release counted as unused, a request could trigger the repair under test, and unused outputs

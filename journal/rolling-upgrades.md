@@ -13,6 +13,8 @@ The rejections are by argument.
 | **The leader asks every listed node, and uses only the answers of one round** | Chosen. It adds no format and no stored state. A node that is down prevents the start. |
 
 The answers are not signed. A false one can only start the rules early, and an older node then stops. So does one that is rolled back between its answer and the commit.
+This release cannot show that, because it implements no version above 4, the lowest that it appends under. With mocks that reported version 5 in place of the scheduler and the mirror,
+a new leader sent no request for `/v1/version` in 20 s, and the rules stayed at 4. The risk returns with the first release that has version 5.
 
 A builder reports its version in a header, because schedulers must still decode the signed polls of c4c34014.
 

@@ -6,6 +6,6 @@ Found by an independent model-run test of the keys of majorities. After a near f
 
 **Fix.** An exclusion lasts 5 s, and doubles up to 10 minutes until the replica contributes to a signature. [A 403](added_replica_stops_cosignatures.md) excludes no replica any more.
 
-**Cost.** A dishonest replica spoils one round after each exclusion. One that sends valid shares slowly is still never excluded (by reading).
+**Cost.** A dishonest replica spoils one round after each exclusion. One that sends valid shares slowly is still never excluded (`log/slow_shares_delay_cosignatures`).
 
 **Test.** The script, and `an_exclusion_ends_and_doubles_when_it_is_repeated`.

@@ -6,17 +6,20 @@
 # Expected: installs succeed.
 # Seen: they exit 4 after 10 s, because each checkpoint is replaced before a fourth signature arrives.
 # CONTROL=1 adds no latency.
+import os
 import threading
 import time
 
 from delay_proxy import start_delay_proxy
 from log_devnet import IS_CONTROL, Publisher, append_submissions, require, run_case
 
+ROUND_TRIP_SECONDS = 0 if IS_CONTROL else float(os.environ.get("ROUND_TRIP_SECONDS", "0.2"))
+
 
 def check_promise(devnet):
     devnet.start_network("--operators", 3)
     near_replicas, distant_replicas = devnet.replicas[:3], devnet.replicas[3:]
-    overrides = "".join(f'"{each.url}" = "{start_delay_proxy(devnet, each, 0 if IS_CONTROL else 0.2)}"\n' for each in distant_replicas)
+    overrides = "".join(f'"{each.url}" = "{start_delay_proxy(devnet, each, ROUND_TRIP_SECONDS)}"\n' for each in distant_replicas)
     for replica in near_replicas:
         replica.config_path.write_text(replica.config_path.read_text() + "[url_overrides]\n" + overrides)
     for index in range(20):
