@@ -583,7 +583,7 @@ mod tests {
         offloader.blobs.insert_nar(&nar).unwrap().id
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn a_short_disk_evicts_new_blobs() {
         let directory = tempfile::tempdir().unwrap();
         let mut offloader = open_slow_offloader(directory.path(), Duration::ZERO);

@@ -23,7 +23,10 @@ if ! is_control; then
 fi
 list_node_pids mirror | xargs kill -CONT
 run_publisher yank library 2 --channel stable --undo >/dev/null || fail_setup "yank --undo"
-sleep 5; rm -rf "$WORK/mirror-copy"; copy_mirror "$WORK/mirror-copy"
+log_size=$(curl -sfL --retry 5 "$(get_node_field log 0 url)/checkpoint" | sed -n 2p)
+served_size=$(curl -sf "$(get_node_field mirror 0 url)/v1/evidence-size?min_size=$log_size&wait_ms=30000")
+[ "$served_size" -ge "$log_size" ] || fail_setup "the mirror serves '$served_size' of '$log_size' entries"
+rm -rf "$WORK/mirror-copy"; copy_mirror "$WORK/mirror-copy"
 jq -r '.nodes[].pid' "$NET/devnet.json" | xargs kill -9
 run_setup_command install library
 rm -rf "$WORK/mirror-copy"
