@@ -30,7 +30,7 @@ pub(crate) const FROZEN_SUFFIX: &str = "_frozen";
 pub(crate) const PACKAGE_HEADER: &str = "[[package]]\n";
 const PATCH_PATH_KEY: &str = "sources.versionless_patch.path";
 /// The source with the versions that a patched build must give its binaries.
-const VERSIONS_KEY: &str = "sources.versions";
+pub(crate) const VERSIONS_KEY: &str = "sources.versions";
 /// The number of omitted inputs that a description names.
 const MAX_OMITTED_NAME_COUNT: usize = 8;
 pub(crate) const INPUT_GROUP_INFIX: &str = "_inputs";

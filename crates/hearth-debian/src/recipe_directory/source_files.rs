@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{Context, anyhow};
 use hearth_io::WithHint;
+use hearth_io::fs::ignore_not_found;
 use rayon::prelude::*;
 
 use super::retained::{Freezer, recover_binary_versions, replace_patch};
@@ -17,9 +18,9 @@ use crate::link::{Origin, SourceLayers};
 use crate::plan::Plan;
 use crate::rebuild::{compute_rebuild_key, is_same_key};
 use crate::recipe::{
-    Formatter, PINNED_SUFFIX, PREVIOUS_PATCH_SUFFIX, STAGE1_SUFFIX, compute_data_file_name,
-    compute_recipe_digest, find_patch_suffix, find_value, format_binary_versions, get_source_name,
-    list_references, parse_archive_version,
+    Formatter, PINNED_SUFFIX, PREVIOUS_PATCH_SUFFIX, STAGE1_SUFFIX, VERSIONS_KEY,
+    compute_data_file_name, compute_recipe_digest, find_patch_suffix, find_value,
+    format_binary_versions, get_source_name, list_references, parse_archive_version,
 };
 use crate::test_suite::{format_test_suite, remove_test_suite};
 use crate::version::{split_patch_suffix, strip_recipe_suffixes};
@@ -88,7 +89,14 @@ impl RecipeDirectory {
         let mut freezer = Freezer::new(self, unchanged_sources);
         for (source, file) in retained_files {
             let suffix = plan.patches.get(source).map(|patch| &*patch.version_suffix);
-            let versions = recover_binary_versions(&file.text, source, index);
+            let versions = match find_value(&file.text, &format!("{VERSIONS_KEY}.path")) {
+                Some(path) => ignore_not_found(fs_err::read_to_string(
+                    self.path.join("packages").join(path),
+                ))?,
+                None => None,
+            };
+            let versions =
+                versions.unwrap_or_else(|| recover_binary_versions(&file.text, source, index));
             let text = freezer
                 .freeze_changed_inputs(&replace_patch(&file.text, source, suffix, &versions))
                 .with_context(|| format!("cannot update {source}, nor keep its inputs"))

@@ -432,3 +432,21 @@ fn follow_refuses_an_existing_lower_pin_if_no_suites_are_recorded() {
     let error = format!("{:#}", fixture.import_selection(&selection).unwrap_err());
     assert!(error.contains("has version 2"), "{error}");
 }
+
+#[test]
+fn changed_patch_of_a_removed_source_keeps_the_versions_of_its_recipe() {
+    let mut fixture = create_patched_fixture();
+    let read_versions = |fixture: &Fixture| {
+        fixture.read_package("library")["command"]["sources"]["versions"].clone()
+    };
+    let expected = read_versions(&fixture);
+    remove_comment(
+        &fixture,
+        "debian/packages/library.toml",
+        "# binary_versions",
+    );
+    remove_source(&mut fixture, "library");
+    change_patch(&fixture, "third");
+    fixture.follow_archive(&[], &[]);
+    assert_eq!(read_versions(&fixture), expected);
+}
