@@ -23,7 +23,7 @@ The eviction by a recovery or an upload caused none of these, and was restored. 
 | Start the background eviction before the recovery | Rejected by reading. It moves only blobs that are 10 s old, so the copy still fills the disk and fails, again and again |
 | A recovery passes every blob beyond `max_local_blob_bytes` to the store | Rejected by reading for a recovery, which a slow store would then delay although the disk has space. `restore` did this, which was undone |
 | **A writer that lacks space evicts first** (`free_space`) | Built, for recoveries and uploads. A recovery copies in batches that fit |
-| That writer waits until the store's marker stops answering | The first draft. One hung object would hold a recovery for good, and a hung store each chunk of an upload for 10 s. It now waits 3 s for each eviction, and after a timeout not at all for 30 s |
+| That writer waits until the store's marker stops answering | The first draft. One hung object would hold a recovery for good, and a hung store each chunk of an upload for 10 s. It now waits 3 s, and if no eviction has ended by then, not at all for 30 s |
 | Serve reads from the store without a local copy | Not built. Ranges, deltas and the checksums of frames all read a local file |
 | **Reads of the last 10 s take at most half of the free space** | Built, and undone. With five readers, the disks of 96 MiB held 6 or 7 sources of 4 MiB, and a source of 24 MiB was published in 2 s |
 

@@ -36,9 +36,9 @@ const MARKER_CONTENT: &[u8] = b"1\n";
 const MIN_EVICTION_INTERVAL: Duration = Duration::from_secs(2);
 /// The reader that caused a download asks again within this time.
 const MIN_LOCAL_AGE: Duration = Duration::from_secs(10);
-/// An upload or a recovery that lacks space waits this long for each eviction.
+/// An upload or a recovery that lacks space waits this long for evictions.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(3);
-/// After such a timeout, none waits for this long.
+/// If none has ended by then, none waits for this long.
 const STALL_DURATION: Duration = Duration::from_secs(30);
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
 const RECONCILIATION_RETRY_INTERVAL: Duration = Duration::from_secs(60);
@@ -383,10 +383,10 @@ impl Offloader {
         Ok(run_blocking(move || blobs.remove(id)).await?)
     }
 
-    /// Evicts blobs beyond `max_local_bytes`, of any age, until `size` bytes fit above the disk's
-    /// reserve or none has left for [`EVICTION_TIMEOUT`]. Returns whether it has evicted any.
-    pub(crate) async fn free_space(&self, size: u64) -> bool {
-        let is_full = || self.blobs.check_free_space(size).is_err();
+    /// Evicts blobs beyond `max_local_bytes`, of any age, until `size` bytes fit above the reserve of
+    /// `directory`, for at most [`EVICTION_TIMEOUT`]. Returns whether it has evicted any.
+    pub(crate) async fn free_space(&self, directory: &BlobDirectory, size: u64) -> bool {
+        let is_full = || directory.check_free_space(size).is_err();
         let stall_time = *self.stall_time.lock();
         if !is_full() || stall_time.is_some_and(|time| time.elapsed() < STALL_DURATION) {
             return false;
@@ -394,16 +394,13 @@ impl Offloader {
         let offloader = self.clone();
         let ids = run_blocking(move || offloader.list_excess_ids(Duration::ZERO)).await;
         let mut has_evicted = false;
-        let mut deadline = tokio::time::Instant::now() + EVICTION_TIMEOUT;
+        let deadline = tokio::time::Instant::now() + EVICTION_TIMEOUT;
         for id in ids.into_iter().flatten().take_while(|_| is_full()) {
             let Ok(result) = tokio::time::timeout_at(deadline, self.evict_blob(id)).await else {
-                *self.stall_time.lock() = Some(Instant::now());
+                *self.stall_time.lock() = (!has_evicted).then(Instant::now);
                 break;
             };
-            if result.is_ok() {
-                has_evicted = true;
-                deadline = tokio::time::Instant::now() + EVICTION_TIMEOUT;
-            }
+            has_evicted |= result.is_ok();
         }
         has_evicted
     }
@@ -456,8 +453,18 @@ impl Offloader {
 }
 
 impl ServerHooks for Offloader {
-    fn is_offloaded(&self, id: BlobId) -> bool {
-        self.stubs.contains(id) && !self.unreadable_ids.lock().contains(&id)
+    fn is_offloaded(&self, id: BlobId) -> BoxFuture<'_, bool> {
+        let is_lost = async move {
+            let has_object = self.storage.has_object(&get_blob_path(id)).await?;
+            anyhow::Ok(!has_object && self.has_marker().await?)
+        };
+        Box::pin(async move {
+            self.stubs.contains(id)
+                && !matches!(
+                    tokio::time::timeout(PROBE_TIMEOUT, is_lost).await,
+                    Ok(Ok(true))
+                )
+        })
     }
 
     fn fill_blob(
@@ -572,9 +579,23 @@ mod tests {
         offloader.max_local_bytes = 0;
         offloader.blobs = offloader.blobs.with_reserve(u64::MAX);
         for timeout in [2 * EVICTION_TIMEOUT, Duration::ZERO] {
-            let result = tokio::time::timeout(timeout, offloader.free_space(1)).await;
+            let result =
+                tokio::time::timeout(timeout, offloader.free_space(&offloader.blobs, 1)).await;
             assert_eq!(result, Ok(false));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_store_delays_a_request_for_space_by_one_timeout() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut offloader = open_slow_offloader(directory.path(), EVICTION_TIMEOUT / 20);
+        offloader.max_local_bytes = 0;
+        for index in 0..100 {
+            insert_blob(&offloader, &index.to_string());
+        }
+        let short = offloader.blobs.clone().with_reserve(u64::MAX);
+        let result = tokio::time::timeout(2 * EVICTION_TIMEOUT, offloader.free_space(&short, 1));
+        assert_eq!(result.await, Ok(true));
     }
 
     fn insert_blob(offloader: &Offloader, content: &str) -> BlobId {
@@ -589,11 +610,10 @@ mod tests {
         let mut offloader = open_slow_offloader(directory.path(), Duration::ZERO);
         offloader.max_local_bytes = 0;
         let ids = ["a", "b"].map(|content| insert_blob(&offloader, content));
-        assert!(!offloader.free_space(1).await);
-        let mut short = offloader.clone();
-        short.blobs = short.blobs.with_reserve(u64::MAX);
-        assert!(short.free_space(1).await);
+        assert!(!offloader.free_space(&offloader.blobs, 1).await);
+        let short = offloader.blobs.clone().with_reserve(u64::MAX);
+        assert!(offloader.free_space(&short, 1).await);
         assert_eq!(offloader.blobs.list_ids().unwrap(), []);
-        assert!(ids.iter().all(|id| offloader.is_offloaded(*id)));
+        assert!(offloader.is_offloaded(ids[0]).await);
     }
 }

@@ -138,18 +138,13 @@ async fn patch_blob(
     ))
 }
 
-/// Frees space for `blob`, and returns whether it is charged to a channel's allowance. A failure to
-/// record the charge leaves the upload subject to the whole reserve.
+/// Returns whether `blob` is charged to a channel's allowance, and otherwise frees space for it. A failure
+/// to record the charge leaves the upload subject to the whole reserve.
 async fn charge_upload(
     node: &Arc<Node>,
     signer: PublicKey,
     blob: BlobRef,
 ) -> Result<bool, NodeError> {
-    if let Some(offloader) = &node.offloader
-        && node.allows_new_storage()
-    {
-        offloader.free_space(compute_max_disk_bytes(blob)).await;
-    }
     let charge = move |node: &Node| {
         let result = node
             .allowances
@@ -158,7 +153,16 @@ async fn charge_upload(
             .inspect_err(|error| tracing::warn!(%error, "cannot charge an upload"))
             .unwrap_or(false))
     };
-    node.run_blocking(charge).await
+    let is_charged = node.run_blocking(charge).await?;
+    if let Some(offloader) = &node.offloader
+        && !is_charged
+        && node.allows_new_storage()
+    {
+        offloader
+            .free_space(&node.blobs, compute_max_disk_bytes(blob))
+            .await;
+    }
+    Ok(is_charged)
 }
 
 async fn authorize_upload(
@@ -338,9 +342,9 @@ impl Node {
         Ok(self.blobs.clone().with_reserve(reserved_bytes))
     }
 
-    /// Returns how many of the first `blobs` a recovery copies next: those that fit on the disk after
-    /// an eviction to the blob store, or all if that gains nothing.
-    async fn prepare_recovery_batch(&self, blobs: &[BlobRef]) -> usize {
+    /// Returns how many of the first `blobs` a recovery copies next: those that fit in `directory`. If
+    /// none does, it evicts to the blob store, and returns all if that gains nothing.
+    async fn prepare_recovery_batch(&self, directory: &BlobDirectory, blobs: &[BlobRef]) -> usize {
         let Some(offloader) = &self.offloader else {
             return blobs.len();
         };
@@ -349,10 +353,16 @@ impl Node {
             Some(*sum)
         });
         let sizes = Vec::from_iter(sizes);
-        let has_evicted = offloader.free_space(sizes[sizes.len() - 1]).await;
-        match sizes.partition_point(|size| self.blobs.check_free_space(*size).is_ok()) {
-            0 if !has_evicted => blobs.len(),
-            count => count.max(1),
+        loop {
+            let count = sizes.partition_point(|size| directory.check_free_space(*size).is_ok());
+            if count > 0 {
+                return count;
+            } else if !offloader
+                .free_space(directory, sizes[sizes.len() - 1])
+                .await
+            {
+                return blobs.len();
+            }
         }
     }
 
@@ -404,7 +414,7 @@ impl Node {
                 };
                 while !blobs.is_empty() {
                     let count = if is_recovery {
-                        self.prepare_recovery_batch(&blobs).await
+                        self.prepare_recovery_batch(&directory, &blobs).await
                     } else {
                         blobs.len()
                     };

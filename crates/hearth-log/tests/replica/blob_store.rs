@@ -340,10 +340,23 @@ async fn no_blob_leaves_the_disk_before_the_rules_leaf() {
 async fn a_probe_reports_an_offloaded_source_neither_as_present_nor_as_absent() {
     let (mut fixture, blob) = Fixture::start_with_offloaded_source().await;
     let absent = insert_blob(fixture.directory.path(), "absent");
-    for (blob, expected_status) in [(blob, 409), (absent, 404)] {
+    let fetch_status = async |blob: BlobRef| {
         let url = format!("{}/{}", fixture.cluster.urls[0], get_blob_path(blob.id));
-        let response = fixture.cluster.http.head(url).send().await.unwrap();
-        assert_eq!(response.status(), expected_status);
+        fixture
+            .cluster
+            .http
+            .head(url)
+            .send()
+            .await
+            .unwrap()
+            .status()
+    };
+    assert_eq!(fetch_status(blob).await, 409);
+    assert_eq!(fetch_status(absent).await, 404);
+    for index in 0..REPLICA_COUNT {
+        std::fs::remove_file(fixture.get_object_path(&format!("store-{index}"), blob)).unwrap();
     }
+    let is_lost = async || (fetch_status(blob).await == 404).then_some(());
+    wait_until("the report of the loss", is_lost).await;
     fixture.cluster.stop().await;
 }

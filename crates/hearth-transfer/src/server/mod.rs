@@ -84,9 +84,9 @@ pub trait ServerHooks: Send + Sync + 'static {
         Box::pin(async { Fill::Missing })
     }
 
-    /// Returns whether the node keeps a copy of `id` outside the directory.
-    fn is_offloaded(&self, id: BlobId) -> bool {
-        false
+    /// Returns whether the node has moved `id` out of the directory, and does not know that copy to be lost.
+    fn is_offloaded(&self, id: BlobId) -> BoxFuture<'_, bool> {
+        Box::pin(async { false })
     }
 
     /// Called after a corrupt or unreadable copy was removed from the directory, or that failed.

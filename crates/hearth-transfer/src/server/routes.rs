@@ -137,7 +137,9 @@ pub(super) async fn probe_blob(
     match server.open_blob(id).await? {
         Some(blob) => Ok(create_response(blob.get_size(), Body::empty())),
         // That copy is unchecked, so the blob is neither known to be present nor to be lost.
-        None if server.hooks.is_offloaded(id) => Err(HttpError::new(StatusCode::CONFLICT, "")),
+        None if server.hooks.is_offloaded(id).await => {
+            Err(HttpError::new(StatusCode::CONFLICT, ""))
+        }
         None => Err(HttpError::not_found("")),
     }
 }
