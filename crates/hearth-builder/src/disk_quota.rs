@@ -203,6 +203,14 @@ impl InputQuota {
         })
     }
 
+    /// Evicts the unused derived trees beyond their own share. They count by their archives' sizes, so they
+    /// may take far more blocks than the inputs leave. It blocks.
+    pub(crate) fn evict_unused_trees(&self, derived: &DerivedCache) -> std::io::Result<()> {
+        derived
+            .evict_entries(|_| self.max_bytes / DERIVED_SPACE_DIVISOR)
+            .map(drop)
+    }
+
     /// Evicts unused entries until both caches fit their shares with `needed_bytes` to spare. The derived
     /// trees may use what the inputs leave of theirs, and pinned ones displace unused inputs. It blocks.
     pub(crate) fn free_space(

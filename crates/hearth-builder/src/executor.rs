@@ -189,6 +189,10 @@ impl HostExecutor {
                     .await?,
             );
         }
+        if let Some(quota) = self.0.input_quota.clone() {
+            let machine = self.0.clone();
+            run_blocking(move || quota.evict_unused_trees(&machine.derived)).await?;
+        }
         self.enforce_quota(0).await;
         let _pins = self.free_space(&plan).await?;
         let inputs = self.0.inputs.fetch_inputs(run, plan.list_blobs()).await?;
@@ -510,6 +514,18 @@ mod tests {
             executor.enforce_quota(output_bytes).await;
             assert_eq!(count_derived(), expected_count);
         }
+        let run = Run::new(create_builder("", None), create_local_assignment(24_000));
+        executor.execute(&run).await.unwrap();
+        assert_eq!(count_derived(), 1);
+        let mut assignment = create_local_assignment(100);
+        let task = Arc::make_mut(&mut assignment.task);
+        task.build.inputs.clear();
+        task.closure.clear();
+        task.local_builds.clear();
+        Arc::make_mut(&mut task.build.recipe).dependencies.clear();
+        let run = Run::new(create_builder("", None), assignment);
+        executor.execute(&run).await.unwrap();
+        assert_eq!(count_derived(), 0, "expected another run to evict the tree");
     }
 
     #[tokio::test]

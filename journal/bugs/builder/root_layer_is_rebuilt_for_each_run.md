@@ -6,6 +6,6 @@
 
 **Cause.** 92bbcfae shrank the derived trees to their share of 10% after each run, whatever the inputs used of theirs.
 
-**Fix.** The two caches share their limit. Unused derived trees beyond their own share stay only while the inputs leave room, so a stale root displaces no input. The trees that a run has pinned displace unused inputs, or a full cache of inputs would bring the bug back. The cost is that a run under the quota reads the derived trees' manifests three times instead of once.
+**Fix.** The two caches share their limit. Unused derived trees beyond their own share stay only while the inputs leave room, and until a run that does not use them, so a stale root displaces no input. The trees that a run has pinned displace unused inputs, or a full cache of inputs would bring the bug back. The cost is that a run under the quota reads the derived trees' manifests three times instead of once.
 
 **Tests.** The script, and `derived_trees_use_the_quota_that_the_inputs_leave`.

@@ -19,6 +19,9 @@ use super::storage::Storage;
 use crate::protocol::{JobId, ListedRun, MachineState, NodeIndex, Order, Report, Version};
 use crate::{Millis, TICK_INTERVAL_MS};
 
+/// A later quota error follows a build, as of root layers. It counts as a host error, which limits the attempts.
+const MAX_QUICK_REFUSAL_MS: Millis = 5_000;
+
 /// A machine's latest report.
 #[derive(Debug, Default)]
 struct LastReport {
@@ -355,21 +358,24 @@ impl Reconciler<'_> {
             .then(|| now.saturating_sub(run.times.leased_at));
         run.fail(now, self.fleet);
         run.has_ticket = false;
-        // It says nothing about other machines, so it demotes no job, and only its repetition has a backoff.
+        // It says nothing about other machines, so a quick one demotes no job, and only its repetition has a backoff.
         if listed
             .result
             .as_ref()
             .is_some_and(RunResult::is_quota_error)
         {
             let previous = job.failures.quota_error_times.insert((operator, key), now);
-            if previous.is_none() {
-                job.get_or_add_run(operator).reset(self.fleet);
+            if age_ms.is_none_or(|age_ms| age_ms <= MAX_QUICK_REFUSAL_MS) {
+                if previous.is_none() {
+                    job.get_or_add_run(operator).reset(self.fleet);
+                }
+                return None;
             }
-            return None;
         }
         if !has_ticket {
             return None;
         }
+        let run = job.get_or_add_run(operator);
         let is_local_failure = matches!(listed.result, Some(RunResult::LocalInputFailed(_)));
         run.local_failure_count += u32::from(is_local_failure);
         job.failures.has_exceeded_limit |=

@@ -214,6 +214,20 @@ fn a_build_over_every_quota_is_tried_on_each_machine_hourly_and_after_a_restart(
 }
 
 #[test]
+fn a_slow_build_over_every_quota_is_unbuildable_before_most_machines_have_tried_it() {
+    let operators = Vec::from_iter((0..120).map(|index| index % 4));
+    let mut network = Network::with_builders(&operators, |_, _| Script {
+        build_ms: 10_000,
+        ..Script::with_ending(Ending::OverQuota)
+    });
+    network.publish("stable", [create_package("large", &[])]);
+    network.advance(120_000);
+    let reason = network.get_reason("stable", "large");
+    assert!(reason.kind.is_unbuildable(), "{reason:?}");
+    assert!(network.count_started("large") < operators.len() / 4);
+}
+
+#[test]
 fn a_long_build_after_repeated_host_errors_is_not_unbuildable() {
     let mut network = Network::new(3, |_, _| Script::with_ending(Ending::HostError));
     network.publish("stable", [create_package("program", &[])]);
