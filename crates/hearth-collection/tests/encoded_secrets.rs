@@ -304,6 +304,8 @@ const TRANSCRIPTIONS: &[&str] = &[
     "echo 'input binary' >.gitattributes; git init -q; git add input; git diff --cached --binary",
     r"od -v -A x -t x1 input | sed -E 's/( ..){4}/& /g'",
     "od -v -A x -t x1 input | sed 's/ /  /g'",
+    "od -v -A x -t x1 input | sed -E 's/^[0-9a-f]+/20270110/'",
+    "od -v -A x -t x1 input | sed 's/$/  # 20270110 12/'",
 ];
 
 /// Returns a description of each wrong result for the script at `index` of [`TRANSCRIPTIONS`].

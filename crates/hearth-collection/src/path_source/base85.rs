@@ -177,7 +177,8 @@ pub(super) fn has_line(text: &[u8]) -> bool {
     has_random_window(&concatenate_words(text, &words), WINDOW_DIGITS)
 }
 
-pub(super) fn decode_text(text: &[u8]) -> Vec<Transcription> {
+/// Decodes one column at a time, because each has up to 17 transcriptions.
+pub(super) fn decode_text(text: &[u8]) -> impl Iterator<Item = Transcription> {
     // One pass for all alphabets discards most text. A key fills a window of this length at any index.
     let mut columns = list_columns(find_graphic_words(text));
     columns.retain(|words| {
@@ -186,17 +187,14 @@ pub(super) fn decode_text(text: &[u8]) -> Vec<Transcription> {
     });
     let mut graphic_words = columns.concat();
     graphic_words.sort_unstable_by_key(|word| word.start);
-    let mut transcriptions = Vec::new();
-    for alphabet in &ALPHABETS {
+    ALPHABETS.iter().flat_map(move |alphabet| {
         let words = graphic_words.iter().flat_map(|range| {
             find_long_words(&text[range.clone()], |byte| alphabet.is_digit(byte))
                 // The text of another alphabet splits into short words.
                 .filter(|word| word.len() >= WINDOW_DIGITS.min(range.len() / 2))
                 .map(|word| range.start + word.start..range.start + word.end)
         });
-        for lines in list_columns(words) {
-            transcriptions.extend(alphabet.decode_column(text, &lines));
-        }
-    }
-    transcriptions
+        let columns = list_columns(words).into_iter();
+        columns.flat_map(|lines| alphabet.decode_column(text, &lines))
+    })
 }

@@ -23,7 +23,7 @@ use super::containers::{
 };
 use super::input::{CHUNK_BYTES, Input};
 use super::secrets::{FileSecrets, KEY_WINDOW_BYTES, MemberNames};
-use super::transcriptions::{Transcription, TranscriptionCollector};
+use super::transcriptions::{TranscriptionCollector, decode_text};
 
 /// The number of containers and encodings around a searched file. A `.tar.gz` has two.
 pub(super) const MAX_DEPTH: u32 = 12;
@@ -276,7 +276,7 @@ impl Search<'_> {
             self.secrets.scan_text(path, &window);
             runs.push_text(&window[overlap_bytes..], &mut self.visit_runs())?;
             self.scan_wide_text(path, &window, overlap_bytes, &mut wide_runs)?;
-            self.scan_transcriptions(transcriptions.push_text(&window[overlap_bytes..]))?;
+            self.scan_transcriptions(&transcriptions.push_text(&window[overlap_bytes..]))?;
             if let Some(spool) = &mut spool {
                 SpooledTempFile::write_all(spool, &window[overlap_bytes..])?;
             } else if overlap_bytes == 0 && is_zlib_header(&window)
@@ -291,18 +291,18 @@ impl Search<'_> {
         for runs in wide_runs.iter_mut().chain([&mut runs]) {
             runs.finish_run(&mut self.visit_runs())?;
         }
-        self.scan_transcriptions(transcriptions.finish())?;
+        self.scan_transcriptions(&transcriptions.finish())?;
         spool.map_or(Ok(false), |mut spool| self.scan_spool(&mut spool))
     }
 
     /// Each one may be a wrong guess, so the errors of decoders do not count.
-    fn scan_transcriptions(&mut self, transcriptions: Vec<Transcription>) -> io::Result<()> {
+    fn scan_transcriptions(&mut self, text: &[u8]) -> io::Result<()> {
         if self.transcription_depth == MAX_TRANSCRIPTION_DEPTH {
             return Ok(());
         }
         let archive_error = self.secrets.archive_error.take();
         self.transcription_depth += 1;
-        for transcription in transcriptions {
+        for transcription in decode_text(text) {
             for start in transcription.value_starts {
                 let bytes = &transcription.bytes[start..];
                 self.scan_first_bytes(&bytes[..bytes.len().min(CHUNK_BYTES)]);

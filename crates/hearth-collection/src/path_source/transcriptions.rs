@@ -25,6 +25,11 @@ const MAX_BUFFER_BYTES: usize = 32 << 20;
 /// A value that continues has a row in so many bytes at the end of the buffer.
 const TAIL_BYTES: usize = 4 * MAX_SEPARATOR_BYTES;
 
+/// An offset and up to 16 bytes. Unlike [`dumps`], it needs no consistent offsets, and ignores the rest of the line.
+static OFFSET_ROW: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?m-u)^H{6,16}:?(?:(?: {1,2}HH\b){1,16}|(?: HHHH\b){1,8}(?: HH\b)?)";
+    Regex::new(&pattern.replace('H', "[0-9A-Fa-f]")).expect("the pattern is valid")
+});
 /// A row of hexadecimal bytes, or one of decimal bytes.
 static NUMBER_ROW: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = r"(?x-u)
@@ -48,53 +53,68 @@ pub(super) struct Transcription {
 pub(super) struct TranscriptionCollector(Vec<u8>);
 
 impl TranscriptionCollector {
-    pub(super) fn push_text(&mut self, text: &[u8]) -> Vec<Transcription> {
+    /// Returns the text that is ready for [`decode_text`].
+    pub(super) fn push_text(&mut self, text: &[u8]) -> Vec<u8> {
         self.0.extend_from_slice(text);
         let tail_start = self.0.len().saturating_sub(TAIL_BYTES);
         if self.0.len() < MAX_BUFFER_BYTES && has_row(&self.0[tail_start..]) {
             return Vec::new();
         }
-        let transcriptions = decode_text(&self.0);
-        self.0.drain(..tail_start);
-        transcriptions
+        let tail = self.0[tail_start..].to_vec();
+        std::mem::replace(&mut self.0, tail)
     }
 
-    pub(super) fn finish(self) -> Vec<Transcription> {
-        decode_text(&self.0)
+    pub(super) fn finish(self) -> Vec<u8> {
+        self.0
     }
 }
 
 fn has_row(text: &[u8]) -> bool {
+    let ranges = list_number_ranges(text);
     find_long_words(text, is_digit).next().is_some()
-        || find_number_rows(text, &list_number_ranges(text))
-            .next()
-            .is_some()
+        || [&NUMBER_ROW, &OFFSET_ROW]
+            .iter()
+            .any(|pattern| find_number_rows(pattern, text, &ranges).next().is_some())
         || NUMERIC_ESCAPE.is_match(text)
         || dumps::has_line(text)
         || base85::has_line(text)
 }
 
-fn decode_text(text: &[u8]) -> Vec<Transcription> {
+pub(super) fn decode_text(text: &[u8]) -> impl Iterator<Item = Transcription> {
     // This skips binary data quickly.
     let is_text = |block: &[u8]| block.iter().all(|byte| (b'\t'..=b'~').contains(byte));
-    if text.len() < MIN_KEY_BYTES || !text.chunks_exact(MIN_LINE_WIDTH).any(is_text) {
-        return Vec::new();
-    }
+    let has_text = text.len() >= MIN_KEY_BYTES && text.chunks_exact(MIN_LINE_WIDTH).any(is_text);
+    let text = if has_text { text } else { &[] };
     let number_ranges = list_number_ranges(text);
     // `od -t x1z` prints each row again as characters.
-    let number_rows = find_number_rows(text, &number_ranges).filter(|row| {
+    let number_rows = find_number_rows(&NUMBER_ROW, text, &number_ranges).filter(|row| {
         !text[..row.start()].ends_with(b"  >") || !text[row.end()..].starts_with(b"<")
     });
     let mut transcriptions =
         join_rows(number_rows.map(|row| (row.range(), decode_numbers(row.as_bytes()))));
-    transcriptions.extend(join_rows(find_escaped_rows(text)));
+    let offset_rows = find_number_rows(&OFFSET_ROW, text, &number_ranges).map(|row| {
+        let digits = row
+            .as_bytes()
+            .iter()
+            .take_while(|byte| byte.is_ascii_hexdigit());
+        (
+            row.range(),
+            decode_numbers(&row.as_bytes()[digits.count()..]),
+        )
+    });
+    transcriptions.extend(join_rows(offset_rows));
+    let [literals, lines] = [true, false]
+        .map(|splits_literals| Vec::from_iter(find_escaped_rows(text, splits_literals)));
+    if lines != literals {
+        transcriptions.extend(join_rows(lines.into_iter()));
+    }
+    transcriptions.extend(join_rows(literals.into_iter()));
     for lines in list_columns(find_long_words(text, is_digit)) {
         transcriptions.extend(decode_column(text, &lines));
     }
     transcriptions.extend(dumps::decode_text(text, &number_ranges));
-    transcriptions.extend(base85::decode_text(text));
-    transcriptions.retain(|transcription| transcription.bytes.len() >= MIN_KEY_BYTES);
-    transcriptions
+    let transcriptions = transcriptions.into_iter().chain(base85::decode_text(text));
+    transcriptions.filter(|transcription| transcription.bytes.len() >= MIN_KEY_BYTES)
 }
 
 /// Concatenates the bytes of adjacent `rows`, each with its range in the text.
@@ -126,7 +146,7 @@ pub(super) fn split_words(row: &[u8]) -> impl Iterator<Item = &[u8]> {
     words.filter(|word| !word.is_empty())
 }
 
-/// `row` is a match of [`NUMBER_ROW`].
+/// `row` is a match of [`NUMBER_ROW`], or one of [`OFFSET_ROW`] without its offset.
 fn decode_numbers(row: &[u8]) -> Vec<u8> {
     if row.contains(&b',')
         && let Some(bytes) = split_words(row).map(|word| parse_byte(word, 10)).collect()
@@ -138,7 +158,11 @@ fn decode_numbers(row: &[u8]) -> Vec<u8> {
 }
 
 /// Returns each string literal, or else each line, that has a numeric escape sequence, without its escapes.
-fn find_escaped_rows(text: &[u8]) -> impl Iterator<Item = (Range<usize>, Vec<u8>)> {
+/// Without `splits_literals`, a line has one literal between its outermost quotes, so its data may have quotes.
+fn find_escaped_rows(
+    text: &[u8],
+    splits_literals: bool,
+) -> impl Iterator<Item = (Range<usize>, Vec<u8>)> {
     static ESCAPE: LazyLock<Regex> = LazyLock::new(|| {
         Regex::new(&format!(r"(?-u){NUMERIC_ESCAPE_PATTERN}|\\(.)")).expect("the pattern is valid")
     });
@@ -172,6 +196,14 @@ fn find_escaped_rows(text: &[u8]) -> impl Iterator<Item = (Range<usize>, Vec<u8>
             .find(|literal| literal.end > index)
             .filter(|literal| literal.start < index);
         let range = match literal {
+            _ if !splits_literals => {
+                let line_start = std::mem::replace(&mut start, line_end);
+                let offset = memchr::memchr2(b'"', b'\'', &text[line_start..index]);
+                offset.map_or(line_start..line_end, |offset| {
+                    let length = memchr::memrchr(text[line_start + offset], &text[index..line_end]);
+                    line_start + offset + 1..length.map_or(line_end, |length| index + length)
+                })
+            }
             Some(literal) => {
                 start = literal.end;
                 let is_closed = text[literal.end - 1] == text[literal.start];
@@ -181,7 +213,7 @@ fn find_escaped_rows(text: &[u8]) -> impl Iterator<Item = (Range<usize>, Vec<u8>
         };
         let row = &text[range.clone()];
         // In a bytes literal, `%41` is three bytes.
-        let is_bytes_literal = memchr::memmem::find(row, br"\x").is_some();
+        let is_bytes_literal = splits_literals && memchr::memmem::find(row, br"\x").is_some();
         let bytes = ESCAPE.replace_all(row, |captures: &Captures| {
             if is_bytes_literal && captures[0][0] != b'\\' {
                 return captures[0].to_vec();
@@ -237,13 +269,14 @@ fn list_number_ranges(text: &[u8]) -> Vec<Range<usize>> {
 }
 
 fn find_number_rows<'a>(
+    pattern: &Regex,
     text: &'a [u8],
     ranges: &[Range<usize>],
 ) -> impl Iterator<Item = Match<'a>> {
-    ranges.iter().cloned().flat_map(|mut range| {
+    ranges.iter().cloned().flat_map(move |mut range| {
         let text = &text[..text.len().min(range.end + 1)];
         std::iter::from_fn(move || {
-            NUMBER_ROW
+            pattern
                 .find_at(text, range.start)
                 .inspect(|row| range.start = row.end())
         })
