@@ -191,6 +191,7 @@ impl Fallbacks {
             // While an accepted patch does not reproduce, its dependents may need the recorded one.
             let is_recorded_obsolete = is_imported_accepted
                 && recorded != Some(current)
+                && !self.needs_previous_patch(source)
                 && (replaced.is_some() || self.failed_names.contains(source));
             let suffix = match results {
                 Some(results) if results.reproducible_names.contains(source) => replaced,
@@ -207,6 +208,16 @@ impl Fallbacks {
                 }
             }
         }
+    }
+
+    /// Whether a dependent does not reproduce with the current patch of `source`, and uses the previous one.
+    fn needs_previous_patch(&self, source: &str) -> bool {
+        let list_excluded = |suffix: &str| {
+            let dependents = self.excluded_dependents.get(&format!("{source}{suffix}"));
+            BTreeSet::from_iter(dependents.into_iter().flatten())
+        };
+        let dependents = &list_excluded("") | &list_excluded(STAGE1_SUFFIX);
+        !dependents.is_subset(&list_excluded(PREVIOUS_PATCH_SUFFIX))
     }
 
     /// The builds of `source` have the previous patch again, so they take the results of that.

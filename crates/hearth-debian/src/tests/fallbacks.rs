@@ -205,10 +205,24 @@ fn irreproducible_patch_is_the_fallback_of_the_next_one() {
 
 #[test]
 fn accepted_patch_falls_back_to_the_previous_one_only_for_irreproducibility() {
-    let fixture = create_irreproducible_fixture("library");
-    assert_eq!(fixture.list_layers("app"), ["library_previous:library"]);
+    let fixture = create_irreproducible_fixture("library-doc");
     fixture.follow_archive(&["library"], &[]);
     assert_eq!(fixture.list_pinned_versions("app"), "library=1");
+}
+
+#[test]
+fn previous_patch_stays_while_it_makes_a_dependent_reproduce() {
+    for word in ["second", "third"] {
+        let fixture = create_irreproducible_fixture("library");
+        let version = change_patch(&fixture, "first");
+        change_patch(&fixture, word);
+        for failed_names in [&[][..], &["library"]] {
+            fixture.follow_archive(failed_names, &[]);
+            assert_eq!(fixture.list_layers("app"), ["library_previous:library"]);
+            let package = fixture.find_package("library_previous").unwrap();
+            assert_eq!(package["version"], version.clone().into());
+        }
+    }
 }
 
 #[test]
