@@ -134,6 +134,12 @@ fn satisfies_range(version: &str, range: &str) -> bool {
         Regex::new(r"([<>]=?|~>?|[=^])? *v?([0-9][0-9A-Za-z.*+-]*)(?: +|$)")
             .expect("the pattern is valid")
     });
+    // npm rejects a longer version, and rejects or rounds a number from 2^53.
+    static LONG_NUMBER: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new("[0-9]{16}").expect("the pattern is valid"));
+    if version.len() > 256 || LONG_NUMBER.is_match(version) || LONG_NUMBER.is_match(range) {
+        return false;
+    }
     let Ok(version) = semver::Version::parse(version) else {
         return false;
     };
@@ -155,11 +161,16 @@ fn satisfies_range(version: &str, range: &str) -> bool {
     };
     let drops_alternatives =
         requirements.len() > 1 && requirements.iter().any(may_allow_every_release);
-    (version.pre.is_empty() || !drops_alternatives)
-        && requirements
-            .iter()
-            .flatten()
-            .any(|requirement| requirement.matches(&version))
+    // npm completes a partial lower bound to a release: `^1` excludes 1.0.0-a, unlike Cargo's.
+    let orders_prereleases_as_npm = |comparator: &semver::Comparator| {
+        comparator.patch.is_some() || comparator.op == semver::Op::Less
+    };
+    requirements.iter().flatten().any(|requirement| {
+        let mut comparators = requirement.comparators.iter();
+        requirement.matches(&version)
+            && (version.pre.is_empty()
+                || !drops_alternatives && comparators.all(orders_prereleases_as_npm))
+    })
 }
 
 /// Whether each glob in `workspaces` of `manifest` can only match paths inside the project.
@@ -493,6 +504,10 @@ mod tests {
             (">= 1.0.0-a", "1.0.0-b", "1.0.1-b"),
             ("1.0.0-a || *", "1.0.0", "1.0.0-a"),
             ("1.0.0-a || 2", "1.0.0-a", "1.0.0"),
+            ("^1 >= 1.0.0-a", "1.0.0", "1.0.0-b"),
+            (">1.0 >=1.1.0-a", "1.1.0", "1.1.0-b"),
+            (">=1.0.0-a <2", "1.0.0-b", "2.0.0-b"),
+            (">=1", "1.0.0", "9007199254740992.0.0"),
             ("1 || > = 2", "1.0.0", "3.0.0"),
         ] {
             assert!(satisfies_range(inner_version, range), "{range}");
