@@ -43,10 +43,16 @@ done <"$build_directory/omitted"
   link=node_modules/.bin/$program
   [ ! -f "$link" ] || [ ! -f "node_modules/$file" ] || find -L "$link" -samefile "node_modules/$file" -delete
 done </src/conflicts
+# Whether $link leads to another package than that of $file, through `directories.bin`, which a lock can lack.
+is_unlisted_conflict() {
+  package=$(find "$link" -printf %l | sed -E 's,^\.\./((@[^/]+/)?[^/]+)/.*,\1,')
+  [ "${file#"$package"/}" = "$file" ] && [ -f "node_modules/$package/package.json" ] &&
+    ! sed -nz '/"directories"[^}]*"bin"/q1' "node_modules/$package/package.json"
+}
 while read -r program file; do
   link=node_modules/.bin/$program
-  # A recipe of an earlier importer has no FILE.
-  if [ -n "$file" ] && [ ! -f "$link" ]; then
+  # A recipe of an earlier importer has no FILE, or no /src/conflicts.
+  if [ -n "$file" ] && { [ ! -f "$link" ] || [ ! -f /src/conflicts ] || is_unlisted_conflict; }; then
     [ -f "node_modules/$file" ] || continue
     mkdir -p node_modules/.bin
     ln -sfn "../$file" "$link"

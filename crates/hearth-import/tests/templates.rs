@@ -25,6 +25,41 @@ fn cargo_template_fails_without_program() {
 }
 
 #[test]
+fn npm_template_replaces_the_links_of_unlisted_conflicts() {
+    for (conflicts_setup, manifest, expected_text) in [
+        ("", "{}", "direct\n"),
+        (": >src/conflicts", "{}", "indirect\n"),
+        (
+            ": >src/conflicts",
+            r#"{"directories": {"bin": "."}}"#,
+            "direct\n",
+        ),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let setup = format!(
+            r"mkdir package
+            echo direct >package/one.js
+            echo indirect >package/other.js
+            echo '{manifest}' >package/package.json
+            tar -cf src/archive package
+            printf 'archive node_modules/a\narchive node_modules/@scope/b\n' >src/layout
+            printf 'one a/one.js\nearlier\n' >src/programs
+            {conflicts_setup}
+            npm() {{ mkdir node_modules/.bin; for name in one earlier; do ln -s ../@scope/b/other.js node_modules/.bin/$name; done; }}"
+        );
+        let template = include_str!("../templates/npm-install.sh");
+        let output = run_template(directory.path(), &setup, template);
+        assert!(output.status.success(), "{output:?}");
+        let programs = directory.path().join("out/bin");
+        assert_eq!(
+            ["one", "earlier"].map(|name| fs_err::read_to_string(programs.join(name)).unwrap()),
+            [expected_text, "indirect\n"],
+            "{conflicts_setup:?} {manifest}"
+        );
+    }
+}
+
+#[test]
 fn npm_template_replaces_only_the_links_of_indirect_dependencies() {
     let directory = tempfile::tempdir().unwrap();
     let setup = r#"mkdir package

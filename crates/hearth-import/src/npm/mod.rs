@@ -207,10 +207,10 @@ impl Importer<'_> {
             String::from_iter(programs.into_values()),
         )?;
         let conflicts = String::from_iter(conflicts.into_iter().map(|(_, line)| line));
-        for (name, lines) in [("conflicts", conflicts), ("optional", optional_paths)] {
-            if !lines.is_empty() {
-                fs_err::write(draft.add_public_source(name), lines)?;
-            }
+        // Without this file, the template replaces every link.
+        fs_err::write(draft.add_public_source("conflicts"), conflicts)?;
+        if !optional_paths.is_empty() {
+            fs_err::write(draft.add_public_source("optional"), optional_paths)?;
         }
         let table = json!({
             "name": draft.name,
