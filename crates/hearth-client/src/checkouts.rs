@@ -3,6 +3,7 @@
 //! The project's path names the profile, so in a shared home it serves each machine and container
 //! that has a checkout at that path. The profile has one empty file for each of them.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -24,6 +25,14 @@ const CHECKOUT_PREFIX: &str = "checkout-";
 /// The hash of the lock file from which the user has moved the profile away since the last `sync`. It is the
 /// target of a short symlink, which needs no block of a full disk.
 const OVERRIDDEN_LOCK_FILE_NAME: &str = "overridden-lock";
+
+/// Returns those of `names` that have `location_id`, or the directory of one that has.
+fn list_renamed_checkouts<'a>(names: &'a [String], location_id: &str) -> BTreeSet<&'a String> {
+    let own_names = names.iter().filter(|name| name.contains(location_id));
+    let directory_ids = Vec::from_iter(own_names.filter_map(|name| name.rsplit('-').next()));
+    let has_own_directory = |name: &&String| directory_ids.iter().any(|id| name.ends_with(id));
+    names.iter().filter(has_own_directory).collect()
+}
 
 impl Profile {
     pub(crate) fn link_project(&self, project_file: &Path) -> io::Result<()> {
@@ -53,11 +62,13 @@ impl Profile {
         if !names.contains(&own_name) {
             write_durable(&self.get_directory().join(&own_name), b"")?;
         }
-        let other_names = names.iter().filter(|name| **name != own_name);
-        let (replaced_names, mut other_names): (Vec<_>, Vec<_>) =
-            other_names.partition(|name| name.contains(ids[0]));
-        other_names.retain(|name| name.contains(ids[1]));
-        for name in replaced_names.iter().chain(other_names.iter().skip(1)) {
+        let mut removed_names = list_renamed_checkouts(&names, &location_id);
+        removed_names.extend(names.iter().filter(|name| name.ends_with(ids[1])));
+        removed_names.remove(&own_name);
+        let kept_name = removed_names
+            .iter()
+            .find(|name| name.ends_with(ids[1]) && !name.contains(ids[0]));
+        for name in removed_names.iter().filter(|name| Some(*name) != kept_name) {
             fs_err::remove_file(self.get_directory().join(name))?;
         }
         Ok(())
@@ -91,17 +102,13 @@ impl Profile {
         }
         let location_id = compute_location_id(&project_file)?;
         let current_path = self.get_current_path();
-        if let Some(own_name) = names.iter().find(|name| name.contains(&location_id)) {
-            let has_own_directory =
-                |name: &&String| name.rsplit('-').next() == own_name.rsplit('-').next();
-            let deleted_names = Vec::from_iter(names.iter().filter(has_own_directory));
-            if deleted_names.len() == names.len() {
-                ignore_not_found(fs_err::remove_file(&current_path))?;
-                sync_directory(self.get_directory())?;
-            }
-            for name in deleted_names {
-                fs_err::remove_file(self.get_directory().join(name))?;
-            }
+        let deleted_names = list_renamed_checkouts(&names, &location_id);
+        if !names.is_empty() && deleted_names.len() == names.len() {
+            ignore_not_found(fs_err::remove_file(&current_path))?;
+            sync_directory(self.get_directory())?;
+        }
+        for name in deleted_names {
+            fs_err::remove_file(self.get_directory().join(name))?;
         }
         if current_path.is_symlink() {
             reporter.report_warning(&format!(
