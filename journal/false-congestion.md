@@ -75,5 +75,5 @@ to one response in 50 ms. Their blobs end that once they carry more, but very sm
 
 ## Alternating runs afterwards
 
-[The manual](../docs/performance.md#time-to-installable) has three alternating runs on a new seed. Their candidate was 6ea7141c with 32251cfc and with 8ca03683, a change of the caches' eviction that was
+[The figures of 0.2.0](figures-of-0.2.0.md#a-smaller-rebuild) have three alternating runs on a new seed. Their candidate was 6ea7141c with 32251cfc and with 8ca03683, a change of the caches' eviction that was
 reverted later. p99 is 0.94 times that of c4c34014 by the medians, and the CPU time 0.82 times. p100 and the demand show no gain there, and the scored actions' p99 was 72.4, 63.9 and 70.4 s against 69.6, 66.8 and 64.8 s.

@@ -1,6 +1,6 @@
 # The example collection did not build
 
-Found by a model-run [measurement of the sandbox](../../cost-of-fixes.md). `hearth build` of `examples/prepare.sh full` refused a source as possibly secret.
+Found by a model-run [measurement of the sandbox](../../cost-of-fixes.md#the-sandbox). `hearth build` of `examples/prepare.sh full` refused a source as possibly secret.
 
 **Cause.** The recipes lacked `allow.private_keys`. a58d3112 already refused eight upstream archives for their test keys. The later rule on containers that cannot be searched added
 xz, zstd and libarchive, whose test files are damaged or uuencoded. CI builds only the `base` subset, which has none of them.
