@@ -7,7 +7,7 @@ tasks of a replica that had recovered. So a join, a recovery, a restore and an a
 
 ## Sources
 
-**Only the eviction by a recovery or an upload remains of this part.** Commit ebda6c19 has the rest, which was undone. An independent model-run check found eight regressions in it, two of them worse than the bugs that it fixed:
+**Only the eviction by a recovery remains of this part.** Commit ebda6c19 has the rest, which was undone. An independent model-run check found eight regressions in it, two of them worse than the bugs that it fixed:
 
 | Script in tests/system/log | What went wrong |
 |---|---|
@@ -16,7 +16,7 @@ tasks of a replica that had recovered. So a join, a recovery, a restore and an a
 | `restore_offloads_below_mount_point`, `restore_waits_for_stalled_store`, `restore_as_root_blocks_offloading` | `restore` wrote into an unmounted store, waited for a hung one, and left directories of root there |
 | `small_reads_starve_large_source`, `compressible_sources_are_read_slowly` | The limit on reads starved some of them |
 
-The eviction by a recovery or an upload caused none of these, and was restored. These were the designs:
+The eviction by a recovery or an upload caused none of these, and was restored. Two further checks found four regressions in it, and [that by uploads](bugs/log/upload_chunks_wait_for_evictions.md) was undone again. These were the designs:
 
 | Design | Result |
 |---|---|

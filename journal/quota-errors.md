@@ -22,4 +22,5 @@ It also missed a restart with a larger quota and the same offer, which takes les
 (`builder/raised_quota_builds_package`). So a machine with a quota error counts as new if a poll without runs follows a closed connection.
 
 **Cost.** A package that fits nowhere is tried on every machine, and not on about five, before it is `unbuildable`, and again each hour.
-A refusal of inputs downloads nothing, unless only their disk blocks exceed the quota. One of root layers follows their build, so after 5 s it [also counts as a host error](bugs/builder/oversized_root_is_built_on_every_machine.md).
+A refusal of inputs downloads nothing, unless only their disk blocks exceed the quota. After 5 s it [also counts as a host error](bugs/builder/oversized_root_is_built_on_every_machine.md).
+For root layers, whose refusal follows their build, the quota error was [undone](bugs/builder/large_root_misses_large_machines.md).

@@ -529,7 +529,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn inputs_and_root_layers_beyond_the_quota_give_a_quota_error() {
+    async fn inputs_beyond_the_quota_give_a_quota_error() {
         let directory = tempfile::tempdir().unwrap();
         let quota = Some(InputQuota::new(0));
         let executor =
@@ -546,14 +546,6 @@ mod tests {
         let run = Run::new(create_builder("", None), assignment);
         let result = run.complete(&executor, Arc::new(Semaphore::new(1))).await;
         assert!(result.is_quota_error(), "{result:?}");
-        let error = anyhow::Error::from(hearth_executor::OversizedRoot {
-            root_bytes: 2,
-            max_bytes: 1,
-        });
-        assert!(matches!(
-            error.context("local input").into(),
-            RunError::QuotaExceeded(_)
-        ));
     }
 
     #[tokio::test]

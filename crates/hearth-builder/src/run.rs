@@ -9,7 +9,7 @@ use futures::FutureExt;
 use hearth_api::closures::NodePool;
 use hearth_api::scheduler::{Assignment, Build, RunPhase, RunResult};
 use hearth_core::{ActionId, BlobId};
-use hearth_executor::{LocalBuildFailure, OversizedRoot};
+use hearth_executor::LocalBuildFailure;
 use hearth_io::CancellationToken;
 use hearth_sandbox::HostError;
 use hearth_transfer::{FetchError, VolunteerFetcher};
@@ -58,7 +58,6 @@ impl From<anyhow::Error> for RunError {
     fn from(error: anyhow::Error) -> Self {
         match error.downcast_ref() {
             Some(HostError::LimitExceeded { .. }) => Self::LimitExceeded(format!("{error:#}")),
-            _ if error.is::<OversizedRoot>() => Self::QuotaExceeded(format!("{error:#}")),
             _ if error.is::<LocalBuildFailure>() => Self::LocalInputFailed(format!("{error:#}")),
             _ => Self::Host(error),
         }

@@ -109,10 +109,12 @@ impl Profile {
                 match self.create_search_union(generation, &search_path) {
                     Ok(path) => paths.push(path),
                     // A read-only home still runs the program.
-                    Err(error) => match search_path.complete_paths {
-                        Some(complete_paths) => paths = complete_paths,
-                        None => tracing::error!("${name} omits some packages: {error}"),
-                    },
+                    Err(error) => {
+                        match search_path.list_complete_paths(&list_inherited_paths(name)) {
+                            Some(complete_paths) => paths = complete_paths,
+                            None => tracing::error!("${name} omits some packages: {error}"),
+                        }
+                    }
                 }
             }
             let enclosing_paths = enclosing_prefix

@@ -34,8 +34,8 @@ pub struct SearchPath {
     pub paths: Vec<PathBuf>,
     /// All directories in name order, if `paths` cannot hold them, and otherwise none.
     union_sources: Vec<PackageEntry>,
-    /// All directories, if they fit in a variable without a union.
-    pub(crate) complete_paths: Option<Vec<PathBuf>>,
+    /// All directories, as paths below `/pkg`.
+    complete_paths: Vec<PathBuf>,
 }
 
 impl SearchPath {
@@ -64,13 +64,23 @@ impl SearchPath {
             variable,
             paths,
             union_sources: entries,
-            complete_paths: (listed_bytes <= MAX_COMPLETE_BYTES).then_some(complete_paths),
+            complete_paths,
         }
     }
 
     /// Whether the directory of [`Self::write_union`] must follow `paths`.
     pub fn needs_union(&self) -> bool {
         !self.union_sources.is_empty()
+    }
+
+    /// Returns all directories, if they fit in a variable beside those of `inherited_paths` that stay.
+    pub(crate) fn list_complete_paths(&self, inherited_paths: &[PathBuf]) -> Option<Vec<PathBuf>> {
+        let kept_paths = inherited_paths
+            .iter()
+            .filter(|path| !path.starts_with(PACKAGE_DIRECTORY));
+        let paths = self.complete_paths.iter().chain(kept_paths);
+        let byte_count: usize = paths.map(|path| path.as_os_str().len() + 1).sum();
+        (byte_count <= MAX_COMPLETE_BYTES).then(|| self.complete_paths.clone())
     }
 
     pub(crate) fn compute_union_id(&self) -> String {
@@ -197,12 +207,18 @@ mod tests {
                 .iter()
                 .any(SearchPath::needs_union)
         );
-        let count_complete_paths = |tree_count: usize| {
+        let count_complete_paths = |(tree_count, inherited_bytes): (usize, usize)| {
             let search_paths = list_search_paths(&[], &trees[..tree_count]);
             let long_path = search_paths.into_iter().find(SearchPath::needs_union);
-            long_path.unwrap().complete_paths.map(|paths| paths.len())
+            let paths = long_path
+                .unwrap()
+                .list_complete_paths(&["a".repeat(inherited_bytes).into()]);
+            paths.map(|paths| paths.len())
         };
-        assert_eq!([1000, 1500].map(count_complete_paths), [Some(1000), None]);
+        assert_eq!(
+            [(1000, 1), (1000, 30_000), (1500, 1)].map(count_complete_paths),
+            [Some(1000), None, None]
+        );
         let mut search_paths = list_search_paths(&[], &trees);
         search_paths.retain(|each| !each.paths.is_empty());
         assert_eq!(search_paths.len(), 2);

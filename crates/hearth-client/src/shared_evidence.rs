@@ -204,18 +204,22 @@ impl SharedEvidence {
             requests.push(create_request(query));
         }
         let http = &self.client.http;
+        // The latest release needs its checks, so no limit may omit them for earlier releases.
+        let add_checks = async |copy: Option<PartialCopy>| {
+            let client = self.client.clone();
+            let selection = self.selection.clone();
+            let list_queries =
+                move || copy.map(|copy| client.list_check_queries(&copy, &selection));
+            let queries = run_blocking(list_queries).await.into_iter().flatten();
+            Vec::from_iter(queries.map(create_request).chain(requests.iter().cloned()))
+        };
+        // A copy keeps only the ranges that it visits, so this one also visits the previous checks.
+        let first_requests = add_checks(previous.clone()).await;
         let mut copy =
-            PartialCopy::fetch_ranges(http, source, requests.clone(), previous.as_ref()).await?;
-        let inputs = (self.client.clone(), copy.clone(), self.selection.clone());
-        let check_queries = run_blocking(move || {
-            let (client, copy, selection) = inputs;
-            client.list_check_queries(&copy, &selection)
-        })
-        .await;
-        if !check_queries.is_empty() {
-            // The latest release needs its checks, so no limit may omit them for earlier releases.
-            requests.splice(..0, check_queries.into_iter().map(create_request));
-            copy = PartialCopy::fetch_ranges(http, source, requests, Some(&copy)).await?;
+            PartialCopy::fetch_ranges(http, source, first_requests, previous.as_ref()).await?;
+        let checked_requests = add_checks(Some(copy.clone())).await;
+        if checked_requests.len() > requests.len() {
+            copy = PartialCopy::fetch_ranges(http, source, checked_requests, Some(&copy)).await?;
         }
         let head_verifier = head_verifier.clone();
         run_blocking(move || {

@@ -10,11 +10,3 @@ pub struct LocalBuildFailure {
     pub package: hearth_core::PackageName,
     pub log_tail: String,
 }
-
-/// A root's layers exceed [`crate::DerivedCache::max_root_bytes`].
-#[derive(Debug, thiserror::Error)]
-#[error("the root layers have {root_bytes} bytes, and `max_disk_bytes` leaves them {max_bytes}")]
-pub struct OversizedRoot {
-    pub root_bytes: u64,
-    pub max_bytes: u64,
-}

@@ -22,7 +22,7 @@ mod verified;
 
 pub use copies::LocalCopies;
 pub use derived::{DerivedCache, DerivedTrees};
-pub use error::{InvalidTask, LocalBuildFailure, OversizedRoot};
+pub use error::{InvalidTask, LocalBuildFailure};
 pub use execution::{Execution, JobOutcome, Options, PreparedJob, copy_tree};
 pub use local::{LocalOutcome, LocalStore};
 pub use outputs::{OutputTrees, TemporaryTree};

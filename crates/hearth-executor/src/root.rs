@@ -18,10 +18,9 @@ use fs_err::{File, read_link, symlink_metadata};
 use hearth_blob::BlobError;
 use hearth_core::{OutputName, hash_in_domain};
 use hearth_io::fs::ignore_not_found;
-use hearth_sandbox::group_children;
+use hearth_sandbox::{HostError, Resource, group_children};
 use rayon::prelude::*;
 
-use crate::OversizedRoot;
 use crate::derived::DerivedKey;
 use crate::outputs::{hash_trees, remove_empty_directory};
 use crate::resolve::RootLayer;
@@ -90,15 +89,16 @@ impl ComposedRoot {
     }
 
     /// Fails if the entries that the root pins take more than `max_bytes`.
-    pub(crate) fn check_size(&self, max_bytes: u64) -> Result<(), OversizedRoot> {
+    pub(crate) fn check_size(&self, max_bytes: u64) -> anyhow::Result<()> {
         let entries = self.layers.iter().chain(&self.unused_inputs);
         let blobs = entries.flat_map(|entry| entry.outputs.values());
         let root_bytes: u64 = blobs.map(|blob| blob.size).sum();
         if root_bytes > max_bytes {
-            return Err(OversizedRoot {
-                root_bytes,
-                max_bytes,
+            let error = anyhow::Error::from(HostError::LimitExceeded {
+                resource: Resource::Disk,
+                limit: max_bytes,
             });
+            return Err(error.context(format!("the root layers have {root_bytes} bytes")));
         }
         Ok(())
     }

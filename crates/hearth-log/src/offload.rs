@@ -36,7 +36,7 @@ const MARKER_CONTENT: &[u8] = b"1\n";
 const MIN_EVICTION_INTERVAL: Duration = Duration::from_secs(2);
 /// The reader that caused a download asks again within this time.
 const MIN_LOCAL_AGE: Duration = Duration::from_secs(10);
-/// An upload or a recovery that lacks space waits this long for evictions.
+/// A recovery that lacks space waits this long for evictions.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// If none has ended by then, none waits for this long.
 const STALL_DURATION: Duration = Duration::from_secs(30);
@@ -455,8 +455,10 @@ impl Offloader {
 impl ServerHooks for Offloader {
     fn is_offloaded(&self, id: BlobId) -> BoxFuture<'_, bool> {
         let is_lost = async move {
-            let has_object = self.storage.has_object(&get_blob_path(id)).await?;
-            anyhow::Ok(!has_object && self.has_marker().await?)
+            let key = get_blob_path(id);
+            let (has_object, has_marker) =
+                tokio::try_join!(self.storage.has_object(&key), self.has_marker())?;
+            anyhow::Ok(!has_object && has_marker)
         };
         Box::pin(async move {
             self.stubs.contains(id)

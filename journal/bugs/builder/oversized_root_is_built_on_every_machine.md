@@ -5,8 +5,6 @@ Root layers that fit no quota were built on 23 of 24 machines. By reading, on a 
 
 **Cause.** A quota error counted toward no limit of attempts, which suits only a refusal that costs nothing.
 
-**Fix.** One that comes after over 5 s also counts as a host error.
-
-**Cost.** If most machines are too small for slow root layers, the action is demoted while the others are tried.
+**Fix.** One that comes after over 5 s also counts as a host error. Root layers [give no quota error any more](large_root_misses_large_machines.md), so that rule remains for inputs whose disk blocks exceed the quota.
 
 **Test.** The script, and `a_slow_build_over_every_quota_is_unbuildable_before_most_machines_have_tried_it`.

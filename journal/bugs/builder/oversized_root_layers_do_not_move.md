@@ -6,6 +6,6 @@
 
 **Cause.** 98f7eb61 reported an exceeded limit. The planner then requires a larger offer, but no offer states the limit of root layers.
 
-**Fix.** The refusal is a [quota error](../../quota-errors.md).
+**Fix, undone.** A [quota error](../../quota-errors.md) moved the run, but [tried every small machine first](large_root_misses_large_machines.md). The offer would have to state this limit.
 
-**Tests.** The script, `inputs_and_root_layers_beyond_the_quota_give_a_quota_error` and `a_build_over_every_quota_is_tried_on_each_machine_hourly_and_after_a_restart`.
+**Test.** The script, as an expected failure.

@@ -4,6 +4,6 @@ Found by an independent model-run check of recoveries. One anonymous reader for 
 
 **Cause.** Each read copied a blob to the disk for at least 10 s, up to the reserve.
 
-**Fix and cost.** An upload that lacks space evicts such copies: [small disks](../../log-small-disks.md).
+**Two fixes were undone.** A limit on reads [starved some of them](../../log-small-disks.md#sources), and an eviction by the upload [delayed ordinary uploads](upload_chunks_wait_for_evictions.md).
 
-**Test.** The script, and `a_short_disk_evicts_new_blobs`.
+**Test.** The script, as an expected failure.

@@ -5,6 +5,6 @@ With disks at the reserve and a store that answers in 100 ms, a source of 4 MiB 
 
 **Cause.** The upload evicted before it tried its channel's allowance, and each eviction renewed its deadline.
 
-**Fix.** The allowance comes first, and evictions have one deadline of 3 s.
+**Fix.** Evictions have one deadline of 3 s, and uploads [start none](upload_chunks_wait_for_evictions.md).
 
 **Test.** The script, and `a_slow_store_delays_a_request_for_space_by_one_timeout`.

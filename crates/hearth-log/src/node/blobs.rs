@@ -138,8 +138,7 @@ async fn patch_blob(
     ))
 }
 
-/// Returns whether `blob` is charged to a channel's allowance, and otherwise frees space for it. A failure
-/// to record the charge leaves the upload subject to the whole reserve.
+/// A failure to record the charge leaves the upload subject to the whole reserve.
 async fn charge_upload(
     node: &Arc<Node>,
     signer: PublicKey,
@@ -153,16 +152,7 @@ async fn charge_upload(
             .inspect_err(|error| tracing::warn!(%error, "cannot charge an upload"))
             .unwrap_or(false))
     };
-    let is_charged = node.run_blocking(charge).await?;
-    if let Some(offloader) = &node.offloader
-        && !is_charged
-        && node.allows_new_storage()
-    {
-        offloader
-            .free_space(&node.blobs, compute_max_disk_bytes(blob))
-            .await;
-    }
-    Ok(is_charged)
+    node.run_blocking(charge).await
 }
 
 async fn authorize_upload(
@@ -343,7 +333,7 @@ impl Node {
     }
 
     /// Returns how many of the first `blobs` a recovery copies next: those that fit in `directory`. If
-    /// none does, it evicts to the blob store, and returns all if that gains nothing.
+    /// none is sure to, it evicts to the blob store, and returns all if that gains nothing.
     async fn prepare_recovery_batch(&self, directory: &BlobDirectory, blobs: &[BlobRef]) -> usize {
         let Some(offloader) = &self.offloader else {
             return blobs.len();
@@ -353,17 +343,17 @@ impl Node {
             Some(*sum)
         });
         let sizes = Vec::from_iter(sizes);
-        loop {
-            let count = sizes.partition_point(|size| directory.check_free_space(*size).is_ok());
-            if count > 0 {
-                return count;
-            } else if !offloader
+        let count_fitting =
+            || sizes.partition_point(|size| directory.check_free_space(*size).is_ok());
+        if count_fitting() == 0
+            && !offloader
                 .free_space(directory, sizes[sizes.len() - 1])
                 .await
-            {
-                return blobs.len();
-            }
+        {
+            return blobs.len();
         }
+        // A blob may fit once it is compressed.
+        count_fitting().max(1)
     }
 
     /// Copies every blob that replica `peer_id` describes and this one lacks. If that replica cannot

@@ -19,7 +19,7 @@ use super::storage::Storage;
 use crate::protocol::{JobId, ListedRun, MachineState, NodeIndex, Order, Report, Version};
 use crate::{Millis, TICK_INTERVAL_MS};
 
-/// A later quota error follows a build, as of root layers. It counts as a host error, which limits the attempts.
+/// A later quota error follows a download. It counts as a host error, which limits the attempts.
 const MAX_QUICK_REFUSAL_MS: Millis = 5_000;
 
 /// A machine's latest report.

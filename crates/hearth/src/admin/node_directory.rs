@@ -19,8 +19,8 @@ pub(crate) const TRUST_FILE_NAME: &str = "trust.toml";
 
 #[derive(serde::Deserialize)]
 struct TrustSetting {
-    #[serde(default, deserialize_with = "hearth_io::deserialize_path")]
-    trust_file: Option<PathBuf>,
+    #[serde(deserialize_with = "hearth_io::deserialize_path")]
+    trust_file: PathBuf,
 }
 
 #[derive(Debug)]
@@ -77,11 +77,14 @@ impl NodeDirectory {
             return Ok(false);
         }
         let TrustSetting { trust_file } = hearth_io::load_toml(&config_path)?;
-        // A machine that is still to be provisioned may lack the file.
-        let trust_path = trust_file.map(|path| self.path.join(path));
-        if let Some(path) = trust_path.filter(|path| path.exists())
-            && read_trust_file(&path)? != *genesis
-        {
+        // An absolute path may exist only on the machine that the directory is for.
+        let is_remote = trust_file.is_absolute() && !trust_file.exists();
+        let path = self.path.join(if is_remote {
+            TRUST_FILE_NAME.into()
+        } else {
+            trust_file
+        });
+        if (!is_remote || path.exists()) && read_trust_file(&path)? != *genesis {
             let error = anyhow::anyhow!("{} holds a node of another network", self.path.display());
             return Err(ExitStatus::InvalidInput.wrap_with_hint(error, "name a new directory"));
         }
