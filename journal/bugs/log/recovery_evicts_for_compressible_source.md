@@ -9,4 +9,4 @@ Beside a slow store, a recovery of 1 s took over 60 s. The eviction by recoverie
 
 **Cost.** Each such blob can delay a recovery by 3 s.
 
-**Test.** The script, which CI skips.
+**Test.** The script.

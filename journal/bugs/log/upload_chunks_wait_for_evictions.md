@@ -7,4 +7,4 @@ A source of 64 MiB that fitted was not published after 120 s. The eviction by up
 
 **Fix.** Uploads evict nothing any more. That was its second regression, and both need only ordinary use, unlike [the bug that it fixed](offloaded_reads_block_uploads.md).
 
-**Test.** The script, which CI skips.
+**Test.** The script.

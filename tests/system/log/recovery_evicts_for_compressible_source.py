@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 # Promise: O6; history.md: a replica recovers while its store is down or hangs.
 # Trigger: a replica loses its disk of 96 MiB. The log has 50 MB of small sources, and four of 70 MiB that compress to almost nothing.
 #   All fit on that disk. Its new `blob_store` answers in 300 ms.

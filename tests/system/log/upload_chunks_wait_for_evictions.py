@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 # Promise: L20 (each channel keeps its share of half the reserve), O24.
 # Trigger: the replicas' disks have 80 MiB above the reserve, and a new `blob_store` answers in 100 ms.
 #   While 400 sources of 50 kB move there, a source of 64 MiB is published. It fits above the reserve.
