@@ -110,7 +110,7 @@ The last row shows that the slowest command spends about 11 s outside its build,
 That is the likely cause, and no profile has confirmed it.
 
 Go's `gnu-sparse-big.tar`, of 5 kB with a sparse member of 60 GB, took 32 s of CPU time with a58d3112 and 185 s with d1665035, in one run each on a loaded machine. The search read the member's holes.
-6a6beb01 addresses that, and was not timed here.
+With 6a6beb01 it takes 0.04 s, in one run. The later passes for irregular dumps and whole lines make files of escapes and dumps 2 to 4 times as slow as on d1665035, and base85 12 to 33 times, in one run each on 30 MB.
 
 ## Before 0.1.0
 

@@ -304,3 +304,19 @@ The histories and the upgrades under load showed no loss. Each loss came from a 
 
 A fourth model then found 12 regressions in the next fixes of the sandbox and the client. One fix was undone, and three of the regressions are open.
 Five more tested the other fixes for about ten minutes each, and found 37 bugs, 31 of them regressions. The [eight in the blob store](log-small-disks.md#sources) were undone, and the other scripts are listed as open.
+
+## The check of d1665035 and of its fixes
+
+Three models tested d1665035 on real processes, and six more tested the fixes that followed, for 10 to 25 minutes each. The load average reached 850, so no timing counts. Ranks are model-labelled.
+
+| Part | What ran | New bugs of rank 1, 2 and 3 |
+|---|---|---|
+| Histories | 15 runs with 1,176 faults of 36 kinds and 833,959 checks; three used the binaries of 6030c1fb. The checker found all 45 kinds of tampering. 92 of its 93 alarms were its own errors, which its author corrected | 0, 1, 1 |
+| Backups and recoveries | 162 pairs of backup and restore, 902 cases of damaged files, and 190 random steps on mixed versions | 2, 3, 0 |
+| Clients and the sandbox | 3,400 concurrent commands under kills, 40 offline installs, and merged inputs on 8 hosts' settings | 0, 4, 3 |
+| The fixes | Their diffs, and scripts derived from those | 3, 9, 15 |
+
+23 of the last 27 were regressions, each found within minutes by a tester who had read the diff. So the first fix of a bug was often wrong, and so was the second. Three changes were undone:
+[the launchers' fallbacks](bugs/client/other_machine_rewrites_launchers.md), [the eviction by uploads](bugs/log/upload_chunks_wait_for_evictions.md) and [the quota error for root layers](bugs/builder/large_root_misses_large_machines.md).
+
+Shortly before the last fixes, a rolling upgrade from a58d3112 under load kept 818 receipts, and 103 challenges of its builds matched. The simulation passed the new seeds 840001 to 840120, and each of the 56 planted bugs that names a Rust test made one fail.
