@@ -320,3 +320,8 @@ Three models tested d1665035 on real processes, and six more tested the fixes th
 [the launchers' fallbacks](bugs/client/other_machine_rewrites_launchers.md), [the eviction by uploads](bugs/log/upload_chunks_wait_for_evictions.md) and [the quota error for root layers](bugs/builder/large_root_misses_large_machines.md).
 
 Shortly before the last fixes, a rolling upgrade from a58d3112 under load kept 818 receipts, and 103 challenges of its builds matched. The simulation passed the new seeds 840001 to 840120, and each of the 56 planted bugs that names a Rust test made one fail.
+
+Three more models tested the last fixes, on commits up to baebaa2a. They found four more regressions and one older bug, and one of those is fixed.
+One repeated the check of histories on 7052947d: 124,840 events, 943 faults and 876,435 checks, which name 135 of the 279 promises, many in part. No confirmed data was lost, and no wrong byte was installed.
+Of its four alarms, one is [that older bug](bugs/client/rebuilt_base_hides_replacement.md), and two came from the checker and its harness. In the fourth, all mirrors failed `/health` for 85 s after a change of a mirror's URL, and the cause is unconfirmed.
+It also found two rules of the checker that never ran, and several lax ones. Their stricter forms hold. Not covered: importers, Debian and power loss.

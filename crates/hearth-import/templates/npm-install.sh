@@ -45,6 +45,8 @@ done <"$build_directory/omitted"
 done </src/conflicts
 # Whether $link leads to another package than that of $file, through `directories.bin`, which a lock can lack.
 is_unlisted_conflict() {
+  # Such a link has the name of its target.
+  [ "$(find "$link" -printf %l | sed 's,.*/,,')" = "$program" ] || return 1
   package=$(find "$link" -printf %l | sed -E 's,^\.\./((@[^/]+/)?[^/]+)/.*,\1,')
   [ "${file#"$package"/}" = "$file" ] && [ -f "node_modules/$package/package.json" ] &&
     ! sed -nz '/"directories"[^}]*"bin"/q1' "node_modules/$package/package.json"

@@ -26,26 +26,26 @@ fn cargo_template_fails_without_program() {
 
 #[test]
 fn npm_template_replaces_the_links_of_unlisted_conflicts() {
-    for (conflicts_setup, manifest, expected_text) in [
-        ("", "{}", "direct\n"),
-        (": >src/conflicts", "{}", "indirect\n"),
-        (
-            ": >src/conflicts",
-            r#"{"directories": {"bin": "."}}"#,
-            "direct\n",
-        ),
+    let bin_manifest = r#"{"directories": {"bin": "."}}"#;
+    // npm names a link from `directories.bin` after its target, so another name is a script's.
+    for (conflicts_setup, manifest, target, expected_text) in [
+        ("", "{}", "other.js", "direct\n"),
+        (": >src/conflicts", "{}", "other.js", "indirect\n"),
+        (": >src/conflicts", "{}", "$name", "indirect\n"),
+        (": >src/conflicts", bin_manifest, "$name", "direct\n"),
+        (": >src/conflicts", bin_manifest, "other.js", "indirect\n"),
     ] {
         let directory = tempfile::tempdir().unwrap();
         let setup = format!(
             r"mkdir package
             echo direct >package/one.js
-            echo indirect >package/other.js
+            echo indirect | tee package/one package/earlier >package/other.js
             echo '{manifest}' >package/package.json
             tar -cf src/archive package
             printf 'archive node_modules/a\narchive node_modules/@scope/b\n' >src/layout
             printf 'one a/one.js\nearlier\n' >src/programs
             {conflicts_setup}
-            npm() {{ mkdir node_modules/.bin; for name in one earlier; do ln -s ../@scope/b/other.js node_modules/.bin/$name; done; }}"
+            npm() {{ mkdir node_modules/.bin; for name in one earlier; do ln -s ../@scope/b/{target} node_modules/.bin/$name; done; }}"
         );
         let template = include_str!("../templates/npm-install.sh");
         let output = run_template(directory.path(), &setup, template);
@@ -54,7 +54,7 @@ fn npm_template_replaces_the_links_of_unlisted_conflicts() {
         assert_eq!(
             ["one", "earlier"].map(|name| fs_err::read_to_string(programs.join(name)).unwrap()),
             [expected_text, "indirect\n"],
-            "{conflicts_setup:?} {manifest}"
+            "{conflicts_setup:?} {manifest} {target}"
         );
     }
 }
