@@ -22,13 +22,16 @@ def check_promise(devnet):
     overrides = "".join(f'"{each.url}" = "{start_delay_proxy(devnet, each, ROUND_TRIP_SECONDS)}"\n' for each in distant_replicas)
     for replica in near_replicas:
         replica.config_path.write_text(replica.config_path.read_text() + "[url_overrides]\n" + overrides)
-    for index in range(20):
-        replica = near_replicas[index] if index < 3 else devnet.find_leader()
-        if index >= 3 and replica in near_replicas:
-            break
         replica.stop_process()
         replica.start_process()
         devnet.wait_for_health()
+    # The distant replicas can win every election, so they are down until a near one leads.
+    for replica in distant_replicas:
+        replica.stop_process()
+    devnet.find_leader()
+    for replica in distant_replicas:
+        replica.start_process()
+    devnet.wait_for_health()
     leader, publisher, is_finished = devnet.find_leader(), Publisher(devnet), threading.Event()
     policy_path = devnet.work_directory / "policy.toml"
     policy_path.write_text("[checkpoint]\nmin_replicas = 4\n")
